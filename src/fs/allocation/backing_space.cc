@@ -19,28 +19,17 @@ Task<Status> allocate_range(AllocationContext& session, DiskRange range) {
   co_return status;
 }
 
-}  // namespace
-
-Task<Status> allocate_backing_for_pages(AllocationContext& session, std::vector<DiskRange> ranges) {
-  std::ranges::sort(ranges, {}, &DiskRange::address);
-  for (size_t index = 0; index < ranges.size();) {
-    const uint64_t start = ranges[index].address;
-    uint64_t end = start;
-    for (; index < ranges.size() && ranges[index].address < start + kAllocationBytes; ++index) {
-      end = std::max(end, ranges[index].address + ranges[index].length);
-    }
-    CO_TRY(co_await allocate_range(session, {start, end - start}));
-  }
-  co_return Status();
+bool needs_backing(std::pair<uint64_t, uint64_t> backed_range, uint64_t address) {
+  return address != 0 && (address < backed_range.first || address >= backed_range.second);
 }
 
-Task<Status> allocate_backing_for_data(AllocationContext& session, const BlockAddresses& addresses,
+Task<Status> allocate_backing_for_data(AllocationContext& session, BlockAddresses addresses,
                                        bool are_reserved) {
   const Superblock& superblock = session.superblock;
   std::pair<uint64_t, uint64_t> local_range;
   auto& range = are_reserved ? session.ledger->backed_range : local_range;
   for (const uint64_t address : addresses) {
-    if (address != 0 && (address < range.first || address >= range.second)) {
+    if (needs_backing(range, address)) {
       uint64_t end =
           std::min(address + kAllocationBytes,
                    superblock.get_chunk_address(superblock.get_chunk_index(address) + 1));
@@ -56,6 +45,32 @@ Task<Status> allocate_backing_for_data(AllocationContext& session, const BlockAd
     }
   }
   co_return Status();
+}
+
+}  // namespace
+
+Task<Status> allocate_backing_for_pages(AllocationContext& session, std::vector<DiskRange> ranges) {
+  std::ranges::sort(ranges, {}, &DiskRange::address);
+  for (size_t index = 0; index < ranges.size();) {
+    const uint64_t start = ranges[index].address;
+    uint64_t end = start;
+    for (; index < ranges.size() && ranges[index].address < start + kAllocationBytes; ++index) {
+      end = std::max(end, ranges[index].address + ranges[index].length);
+    }
+    CO_TRY(co_await allocate_range(session, {start, end - start}));
+  }
+  co_return Status();
+}
+
+void require_backing_for_data(Transaction& transaction, std::span<const uint64_t> addresses,
+                              bool are_reserved) {
+  auto& session = transaction.get_session<AllocationContext>();
+  if (!are_reserved ||
+      std::ranges::any_of(addresses,
+                          std::bind_front(needs_backing, session.ledger->backed_range))) {
+    transaction.run_before_commit(
+        allocate_backing_for_data(session, {addresses.begin(), addresses.end()}, are_reserved));
+  }
 }
 
 }  // namespace tandemfs

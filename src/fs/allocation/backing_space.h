@@ -5,6 +5,7 @@
 
 #include "fs/allocation/context.h"
 #include "fs/buffer/block_io.h"
+#include "fs/transaction/transaction.h"
 #include "journal/batch_io.h"
 
 namespace tandemfs {
@@ -13,8 +14,9 @@ namespace tandemfs {
 
 // It also allocates small gaps between `ranges`.
 Task<Status> allocate_backing_for_pages(AllocationContext& session, std::vector<DiskRange> ranges);
-// Ignores the address 0. `are_reserved` states that all blocks come from this node's reservation.
-Task<Status> allocate_backing_for_data(AllocationContext& session, const BlockAddresses& addresses,
-                                       bool are_reserved);
+// Allocates before `transaction` commits. Ignores the address 0. `are_reserved` states that all
+// blocks come from this node's reservation.
+void require_backing_for_data(Transaction& transaction, std::span<const uint64_t> addresses,
+                              bool are_reserved);
 
 }  // namespace tandemfs

@@ -33,11 +33,11 @@ Task<Status> update_superblock(TransactionContext& session, uint64_t added_featu
 
 }  // namespace
 
-Task<Status> require_feature(TransactionContext& session, uint64_t feature) {
+void require_feature(Transaction& transaction, uint64_t feature) {
+  TransactionContext& session = transaction.get_session();
   if ((session.superblock.required_features & feature) == 0) {
-    CO_TRY(co_await update_superblock(session, feature));
+    transaction.run_before_commit(update_superblock(session, feature));
   }
-  co_return {};
 }
 
 Task<Status> require_current_format(TransactionContext& session) {

@@ -38,6 +38,60 @@ std::vector<DiskRange> find_discardable_ranges(const ChunkMap& map, uint64_t chu
   return ranges;
 }
 
+// Free units may hold valid pages that a restore or a deleted file has left, and replay must prefer
+// the pages that will replace them. Versions continue above such a chunk header. Other pages are
+// erased, because they may be the data of a deleted file, whose owner would otherwise choose the
+// version.
+Task<> invalidate_foreign_pages(AllocationContext& session, const std::vector<DiskRange>& ranges) {
+  std::vector<DiskWrite> erasures;
+  const auto visit = [&](size_t index, ByteSpan bytes) {
+    for (uint64_t offset = 0; offset < bytes.size(); offset += kSectorBytes) {
+      const PageHeader header = get_page_header(bytes.subspan(offset));
+      const uint64_t length = get_page_bytes(header.type);
+      const uint64_t address = ranges[index].address + offset;
+      if (header.version <= session.highest_version || offset + length > bytes.size() ||
+          !extract_image(bytes.subspan(offset, length), address, session.superblock.volume_id)) {
+        continue;
+      }
+      if (address ==
+          session.superblock.get_chunk_address(session.superblock.get_chunk_index(address))) {
+        session.highest_version = header.version;
+      } else {
+        erasures.push_back({address, kSectorBytes, share_bytes(Bytes())});
+      }
+    }
+  };
+  // An unreadable sector in free space must not block allocation.
+  const Status status = co_await read_ranges(*session.device, ranges, visit);
+  if (!status && status.error().code == ENOTCONN) {
+    co_await wait_for_cancellation();
+  }
+  if (erasures.empty()) {
+    co_return;
+  }
+  const Status erasure_status =
+      co_await write_ranges(*session.device, std::move(erasures), kBulkBurstBytes);
+  if (!erasure_status) {
+    co_await wait_for_cancellation();
+  }
+  co_await flush_array(session);
+}
+
+Task<Status> prepare_ranges(AllocationContext& session, std::vector<DiskRange> ranges) {
+  CO_TRY(co_await allocate_backing_for_pages(session, ranges));
+  session.ledger->backed_range = {};
+  co_await invalidate_foreign_pages(session, ranges);
+  co_return {};
+}
+
+Task<Status> discard_ranges(AllocationContext& session, std::vector<DiskRange> ranges) {
+  for (const DiskRange range : ranges) {
+    CO_TRY(co_await session.device->discard(range.address, range.length));
+    discarded_byte_count.add(range.length);
+  }
+  co_return {};
+}
+
 }  // namespace
 
 LockedRegion::LockedRegion(Transaction& transaction, uint64_t region)
@@ -48,15 +102,14 @@ LockedRegion::LockedRegion(Transaction& transaction, uint64_t region)
       address_(superblock_.get_region_address(region)),
       resource_(make_resource(ResourceClass::kRegion, address_)) {}
 
-Task<Status> LockedRegion::lock() {
-  region_transaction_count.add();
-  CO_TRY(co_await transaction_.lock(resource_, LockMode::kExclusive));
+Status LockedRegion::acquire_lock() {
+  transaction_.run_after_commit([] { region_transaction_count.add(); });
+  TRY(transaction_.acquire_lock(resource_, LockMode::kExclusive));
   transaction_.get_guard(resource_).return_when_idle();
-  const SharedBytes image =
-      CO_TRY(co_await transaction_.read_image(resource_, address_, kSectorBytes));
-  auto decoded = image ? decode_region(*image, superblock_.chunk_bytes) : std::nullopt;
+  const ByteSpan image = TRY(transaction_.read_image(resource_, address_, kSectorBytes));
+  auto decoded = decode_region(image, superblock_.chunk_bytes);
   if (!decoded) {
-    co_return report_corrupt_page(address_);
+    return report_corrupt_page(address_);
   }
   page_ = std::move(decoded->page);
   const uint64_t region = first_chunk_ / kChunksPerRegion;
@@ -67,47 +120,52 @@ Task<Status> LockedRegion::lock() {
   }
   if (page_.items.size() < min_count ||
       page_.items.size() > count_region_chunks(superblock_.chunk_count, region)) {
-    co_return report_corrupt_page(address_);
+    return report_corrupt_page(address_);
   }
   if (!decoded->version_1_summaries.empty()) {
-    CO_TRY(co_await correct_estimates(decoded->version_1_summaries));
+    TRY(correct_estimates(decoded->version_1_summaries));
   }
-  co_return {};
+  return {};
 }
 
 // A chunk with a corrupt header keeps its estimate, so that the others stay usable.
-Task<Status> LockedRegion::correct_estimates(std::span<const Version1ChunkSummary> summaries) {
-  region_upgrade_count.add();
+Status LockedRegion::correct_estimates(std::span<const Version1ChunkSummary> summaries) {
+  transaction_.run_after_commit([] { region_upgrade_count.add(); });
+  Status status;
   for (size_t index = 0; index < summaries.size(); ++index) {
     const ChunkUsage estimate = estimate_usage(summaries[index], superblock_.chunk_bytes);
     if (estimate.spare_inode_count < kInodesPerBlock) {
       continue;
     }
-    const std::optional<ChunkMap> map = CO_TRY(co_await read_header(index));
-    const ChunkUsage usage = map ? map->compute_usage() : ChunkUsage();
+    const Result<std::optional<ChunkMap>> map = read_header(index);
+    if (!map) {
+      status = tl::unexpected(map.error());  // One restart reads all headers.
+      continue;
+    }
+    const ChunkUsage usage = *map ? (*map)->compute_usage() : ChunkUsage();
     if (usage.kind == estimate.kind && usage.used_inode_count == estimate.used_inode_count) {
       replace_chunk_usage(page_, index, estimate, usage, superblock_.chunk_bytes);
     }
   }
   transaction_.write_image(resource_, address_, page_.encode());
-  co_return {};
+  return status;
 }
 
-Task<Result<ChunkMap>> LockedRegion::prepare_chunk(size_t index, ChunkKind kind) {
+Result<ChunkMap> LockedRegion::prepare_chunk(size_t index, ChunkKind kind) {
   if (page_.items[index].kind == ChunkKind::kFree) {
-    co_await session_.journal->write_home(resource_);
-    chunk_format_count.add();
+    transaction_.run_before_commit(session_.journal->write_home(resource_));
+    transaction_.run_after_commit([] { chunk_format_count.add(); });
     unread_ranges_.push_back({get_chunk_address(index), kBlockBytes});
     ChunkMap map(get_chunk_address(index), superblock_.chunk_bytes, kind, session_.highest_version);
     write_chunk(index, {}, map);
-    co_return map;
+    return map;
   }
-  ChunkMap map = CO_TRY(co_await read_chunk(index));
+  ChunkMap map = TRY(read_chunk(index));
   if (map.is_mixed()) {
     // The header and the tombstones of a conversion are at home before its blocks are used.
-    co_await session_.journal->write_home(resource_);
+    transaction_.run_before_commit(session_.journal->write_home(resource_));
   }
-  co_return map;
+  return map;
 }
 
 uint64_t LockedRegion::reserve_units(size_t index, ChunkMap& map, ChunkKind kind,
@@ -130,8 +188,8 @@ uint64_t LockedRegion::reserve_units(size_t index, ChunkMap& map, ChunkKind kind
   return reserved_count;
 }
 
-Task<Status> LockedRegion::convert_blocks(size_t index, ChunkMap& map, ChunkKind kind,
-                                          uint64_t unit_count) {
+Status LockedRegion::convert_blocks(size_t index, ChunkMap& map, ChunkKind kind,
+                                    uint64_t unit_count) {
   uint64_t block_count = divide_rounding_up(unit_count * get_unit_bytes(kind), kBlockBytes);
   if (kind != ChunkKind::kData) {
     block_count = std::min(block_count, kMaxNewMetadataBlockCount);
@@ -143,10 +201,10 @@ Task<Status> LockedRegion::convert_blocks(size_t index, ChunkMap& map, ChunkKind
     blocks =
         map.find_blocks([&](uint64_t address) { return !map.allocated.intersects_block(address); });
     // Replay will no longer restore their tombstones, and a repair must not find the freed pages.
-    co_await flush_array(session_);
+    transaction_.run_before_commit(flush_array(session_));
   }
   if (blocks.empty()) {
-    co_return report_corrupt_page(get_chunk_address(index));
+    return report_corrupt_page(get_chunk_address(index));
   }
   blocks.resize(std::min<size_t>(blocks.size(), block_count));
 
@@ -164,108 +222,67 @@ Task<Status> LockedRegion::convert_blocks(size_t index, ChunkMap& map, ChunkKind
   }
   (kind == ChunkKind::kData ? data_conversion_count : metadata_conversion_count).add(blocks.size());
   write_chunk(index, old_usage, map);
-  co_return {};
+  return {};
 }
 
-Task<Status> LockedRegion::prepare_new_units() {
-  CO_TRY(co_await allocate_backing_for_pages(session_, unread_ranges_));
-  session_.ledger->backed_range = {};
-  co_await invalidate_foreign_pages();
-  co_return {};
+void LockedRegion::prepare_new_units() {
+  transaction_.run_before_commit(prepare_ranges(session_, std::exchange(unread_ranges_, {})));
 }
 
-Task<> LockedRegion::invalidate_foreign_pages() {
-  const std::vector<DiskRange> ranges = std::exchange(unread_ranges_, {});
-  std::vector<DiskWrite> erasures;
-  const auto visit = [&](size_t index, ByteSpan bytes) {
-    for (uint64_t offset = 0; offset < bytes.size(); offset += kSectorBytes) {
-      const PageHeader header = get_page_header(bytes.subspan(offset));
-      const uint64_t length = get_page_bytes(header.type);
-      const uint64_t address = ranges[index].address + offset;
-      if (header.version <= session_.highest_version || offset + length > bytes.size() ||
-          !extract_image(bytes.subspan(offset, length), address, superblock_.volume_id)) {
-        continue;
-      }
-      if (address == superblock_.get_chunk_address(superblock_.get_chunk_index(address))) {
-        session_.highest_version = header.version;
-      } else {
-        erasures.push_back({address, kSectorBytes, share_bytes(Bytes())});
-      }
-    }
-  };
-  // An unreadable sector in free space must not block allocation.
-  const Status status = co_await read_ranges(*session_.device, ranges, visit);
-  if (!status && status.error().code == ENOTCONN) {
-    co_await wait_for_cancellation();
-  }
-  if (erasures.empty()) {
-    co_return;
-  }
-  const Status erasure_status =
-      co_await write_ranges(*session_.device, std::move(erasures), kBulkBurstBytes);
-  if (!erasure_status) {
-    co_await wait_for_cancellation();
-  }
-  co_await flush_array(session_);
-}
-
-Task<Status> LockedRegion::return_runs(std::span<const Run> runs) {
+Status LockedRegion::return_runs(std::span<const Run> runs) {
   const size_t index = superblock_.get_chunk_index(runs.front().address) - first_chunk_;
-  ChunkMap map = CO_TRY(co_await read_chunk(index));
+  ChunkMap map = TRY(read_chunk(index));
   const ChunkUsage old_usage = map.compute_usage();
   for (const Run& run : runs) {
     if (!map.matches_kind(run) || !map.allocated.contains_all(run)) {
-      co_return report_corrupt_page(get_chunk_address(index));
+      return report_corrupt_page(get_chunk_address(index));
     }
     map.allocated.erase(run);
     transaction_.ledger_changes.returned.push_back(run);
   }
   if (map.allocated.count_bytes() == 0) {
-    chunk_release_count.add();
+    transaction_.run_after_commit([] { chunk_release_count.add(); });
     map = {};
   }
   write_chunk(index, old_usage, map);
   if (!find_discardable_ranges(map, get_chunk_address(index), superblock_.chunk_bytes).empty()) {
     session_.discards.add_chunk(first_chunk_ + index, page_.items[index]);
   }
-  co_return {};
+  return {};
 }
 
-Task<Status> LockedRegion::discard_free_units(size_t index, ChunkSummary expected) {
+Status LockedRegion::discard_free_units(size_t index, ChunkSummary expected) {
   if (page_.items[index] != expected) {
-    co_return {};
+    return {};
   }
   ChunkMap map;
   if (expected.kind != ChunkKind::kFree) {
-    map = CO_TRY(co_await read_chunk(index));
+    map = TRY(read_chunk(index));
   }
-  co_await session_.journal->write_home(resource_);
-  for (const DiskRange range :
-       find_discardable_ranges(map, get_chunk_address(index), superblock_.chunk_bytes)) {
-    CO_TRY(co_await session_.device->discard(range.address, range.length));
-    discarded_byte_count.add(range.length);
-  }
-  co_return {};
+  transaction_.run_before_commit(session_.journal->write_home(resource_));
+  transaction_.run_before_commit(discard_ranges(
+      session_, find_discardable_ranges(map, get_chunk_address(index), superblock_.chunk_bytes)));
+  return {};
 }
 
-Task<Result<std::optional<ChunkMap>>> LockedRegion::read_header(size_t index) {
-  const SharedBytes image =
-      CO_TRY(co_await transaction_.read_image(resource_, get_chunk_address(index), kBlockBytes));
-  if (image) {
-    if (Result<ChunkMap> map = ChunkMap::decode(*image, superblock_.chunk_bytes)) {
-      co_return std::move(*map);
+Result<std::optional<ChunkMap>> LockedRegion::read_header(size_t index) {
+  const ByteSpan image =
+      TRY(transaction_.read_image(resource_, get_chunk_address(index), kBlockBytes));
+  if (!image.empty()) {
+    if (Result<ChunkMap> map = ChunkMap::decode(image, superblock_.chunk_bytes)) {
+      return std::move(*map);
     }
   }
-  co_return std::nullopt;
+  return std::nullopt;
 }
 
-Task<Result<ChunkMap>> LockedRegion::read_chunk(size_t index) {
-  std::optional<ChunkMap> map = CO_TRY(co_await read_header(index));
+Result<ChunkMap> LockedRegion::read_chunk(size_t index) {
+  std::optional<ChunkMap> map = TRY(read_header(index));
   if (!map || index >= page_.items.size() ||
       summarize_usage(map->compute_usage(), superblock_.chunk_bytes) != page_.items[index]) {
-    co_return report_corrupt_page(get_chunk_address(index));
+    return report_corrupt_page(get_chunk_address(index));
   }
-  co_return std::move(*map);
+  return std::move(*map);
 }
 
 void LockedRegion::write_chunk(size_t index, const ChunkUsage& old_usage, const ChunkMap& map) {

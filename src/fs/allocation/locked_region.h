@@ -1,7 +1,8 @@
 #pragma once
 
 // The changes that a transaction makes to one region: its page and its chunks' headers. It may read
-// each header only once after `lock`, because a changed one is not sealed before the commit.
+// each header only once after `acquire_lock`, because a changed one is not sealed before the
+// commit.
 //
 // Replay of another journal may hold old pages of any free block, and consults the chunk's header
 // on the disk. Therefore nothing overwrites a block's tombstones until the header at home says that
@@ -19,43 +20,38 @@ class LockedRegion {
   LockedRegion(Transaction& transaction, uint64_t region);
 
   // Also replaces a region page of format version 1.
-  Task<Status> lock();
+  Status acquire_lock();
 
   ResourceId get_resource() const { return resource_; }
   const RegionPage& get_page() const { return page_; }
 
   // The map of the chunk at `index` of the page. A free chunk gets the default kind `kind`.
-  Task<Result<ChunkMap>> prepare_chunk(size_t index, ChunkKind kind);
+  Result<ChunkMap> prepare_chunk(size_t index, ChunkKind kind);
   // Returns how many units it reserved. Requires that the transaction has fewer than `run_count`.
   uint64_t reserve_units(size_t index, ChunkMap& map, ChunkKind kind, uint64_t unit_count,
                          size_t run_count);
   // Takes one step towards free blocks of `kind` for `unit_count` units, in a chunk that has no
   // free unit of `kind`. Blocks of inodes or pages first become data, so it may need two steps.
   // Each is a transaction of its own.
-  Task<Status> convert_blocks(size_t index, ChunkMap& map, ChunkKind kind, uint64_t unit_count);
+  Status convert_blocks(size_t index, ChunkMap& map, ChunkKind kind, uint64_t unit_count);
 
   // `runs` lie in one chunk.
-  Task<Status> return_runs(std::span<const Run> runs);
-  Task<Status> discard_free_units(size_t index, ChunkSummary expected);
+  Status return_runs(std::span<const Run> runs);
+  Status discard_free_units(size_t index, ChunkSummary expected);
 
-  // Call it before the commit of a reservation or conversion. Fails with ENOSPC if the filesystem
-  // under the image is full.
-  Task<Status> prepare_new_units();
+  // Ends a reservation or conversion. The commit fails with ENOSPC if the filesystem under the
+  // image is full.
+  void prepare_new_units();
 
  private:
-  // Free units may hold valid pages that a restore or a deleted file has left, and replay must
-  // prefer the pages that will replace them. Versions continue above such a chunk header. Other
-  // pages are erased, because they may be the data of a deleted file, whose owner would otherwise
-  // choose the version.
-  Task<> invalidate_foreign_pages();
   uint64_t get_chunk_address(size_t index) const {
     return superblock_.get_chunk_address(first_chunk_ + index);
   }
-  Task<Status> correct_estimates(std::span<const Version1ChunkSummary> summaries);
+  Status correct_estimates(std::span<const Version1ChunkSummary> summaries);
   // Returns nullopt if the header is corrupt.
-  Task<Result<std::optional<ChunkMap>>> read_header(size_t index);
+  Result<std::optional<ChunkMap>> read_header(size_t index);
   // Fails unless the header matches the summary.
-  Task<Result<ChunkMap>> read_chunk(size_t index);
+  Result<ChunkMap> read_chunk(size_t index);
   void write_chunk(size_t index, const ChunkUsage& old_usage, const ChunkMap& map);
 
   Transaction& transaction_;

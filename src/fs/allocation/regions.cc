@@ -55,13 +55,13 @@ std::optional<size_t> choose_chunk(const Superblock& superblock, const RegionPag
 
 enum class ReservationResult : uint8_t { kNoChunk, kConverted, kReserved };
 
-Task<Result<ReservationResult>> reserve_or_convert(Transaction& transaction, LockedRegion& region,
-                                                   ChunkChoice choice, ChunkKind kind,
-                                                   uint64_t unit_count) {
+Result<ReservationResult> reserve_or_convert(Transaction& transaction, LockedRegion& region,
+                                             ChunkChoice choice, ChunkKind kind,
+                                             uint64_t unit_count) {
   const auto& session = transaction.get_session<AllocationContext>();
   auto index = choose_chunk(session.superblock, region.get_page(), kind, choice);
   if (!index) {
-    co_return ReservationResult::kNoChunk;
+    return ReservationResult::kNoChunk;
   }
   const std::vector<Run>& runs = transaction.ledger_changes.reserved;
   const size_t run_count = session.ledger->get_run_capacity(kind);
@@ -70,32 +70,32 @@ Task<Result<ReservationResult>> reserve_or_convert(Transaction& transaction, Loc
   while (is_visited.count() < kMaxChunksPerTransaction && unit_count > 0 &&
          runs.size() < run_count) {
     is_visited.set(*index);
-    ChunkMap map = CO_TRY(co_await region.prepare_chunk(*index, kind));
+    ChunkMap map = TRY(region.prepare_chunk(*index, kind));
     unit_count -= region.reserve_units(*index, map, kind, unit_count, run_count);
     if (runs.empty()) {
-      CO_TRY(co_await region.convert_blocks(*index, map, kind, unit_count));
-      CO_TRY(co_await region.prepare_new_units());
-      co_return ReservationResult::kConverted;
+      TRY(region.convert_blocks(*index, map, kind, unit_count));
+      region.prepare_new_units();
+      return ReservationResult::kConverted;
     }
     index = choose_chunk(session.superblock, region.get_page(), kind, choice);
     if (!index || is_visited[*index] || region.get_page().items[*index].kind == ChunkKind::kFree) {
       break;
     }
   }
-  CO_TRY(co_await region.prepare_new_units());
-  co_return ReservationResult::kReserved;
+  region.prepare_new_units();
+  return ReservationResult::kReserved;
 }
 
 // `chunks` holds the runs of each of a few chunks of one region.
 Task<> return_region_runs(AllocationContext& session, Ledger& ledger, uint64_t region_index,
                           std::vector<std::span<const Run>> chunks, Status& first_failure) {
-  const auto body = [&](Transaction& transaction) -> Task<Status> {
+  const auto body = [&](Transaction& transaction) -> Status {
     LockedRegion region(transaction, region_index);
-    CO_TRY(co_await region.lock());
+    TRY(region.acquire_lock());
     for (const auto runs : chunks) {
-      CO_TRY(co_await region.return_runs(runs));
+      TRY(region.return_runs(runs));
     }
-    co_return {};
+    return {};
   };
   const Status status = co_await run_transaction(session, body, &ledger);
   if (first_failure && !status) {
@@ -134,15 +134,15 @@ Task<Result<bool>> reserve_units(AllocationContext& session, RegionCandidate can
   // The lock stays held after a conversion, or two nodes could convert the last free blocks back
   // and forth.
   LockGuard guard;
-  const auto body = [&](Transaction& transaction) -> Task<Result<ReservationResult>> {
+  const auto body = [&](Transaction& transaction) -> Result<ReservationResult> {
     LockedRegion region(transaction, candidate.region);
     const ResourceId resource = region.get_resource();
     if (guard) {
       transaction.adopt_guard(resource, std::exchange(guard, {}));
     }
-    CO_TRY(co_await region.lock());
+    TRY(region.acquire_lock());
     transaction.run_after_commit([&, resource] { guard = transaction.take_guard(resource); });
-    co_return co_await reserve_or_convert(transaction, region, candidate.choice, kind, unit_count);
+    return reserve_or_convert(transaction, region, candidate.choice, kind, unit_count);
   };
   for (;;) {
     const ReservationResult result = CO_TRY(co_await run_transaction(session, body));
@@ -153,10 +153,10 @@ Task<Result<bool>> reserve_units(AllocationContext& session, RegionCandidate can
 }
 
 Task<Status> upgrade_region(AllocationContext& session, uint64_t region_index) {
-  const auto body = [&](Transaction& transaction) -> Task<Result<ResourceId>> {
+  const auto body = [&](Transaction& transaction) -> Result<ResourceId> {
     LockedRegion region(transaction, region_index);
-    CO_TRY(co_await region.lock());
-    co_return region.get_resource();
+    TRY(region.acquire_lock());
+    return region.get_resource();
   };
   const ResourceId resource = CO_TRY(co_await run_transaction(session, body));
   co_await session.journal->write_home(resource);
@@ -187,10 +187,10 @@ Task<Status> return_runs(AllocationContext& session, Ledger& ledger, std::span<c
 }
 
 Task<Status> discard_free_units(AllocationContext& session, uint64_t chunk, ChunkSummary expected) {
-  const auto body = [&](Transaction& transaction) -> Task<Status> {
+  const auto body = [&](Transaction& transaction) -> Status {
     LockedRegion region(transaction, chunk / kChunksPerRegion);
-    CO_TRY(co_await region.lock());
-    co_return co_await region.discard_free_units(chunk % kChunksPerRegion, expected);
+    TRY(region.acquire_lock());
+    return region.discard_free_units(chunk % kChunksPerRegion, expected);
   };
   co_return co_await run_transaction(session, body);
 }

@@ -8,25 +8,25 @@
 
 namespace tandemfs {
 
-Task<Status> prepare_data_change(Transaction& transaction, const Inode& inode, ByteRange range,
-                                 uint64_t new_size) {
+Status prepare_data_change(Transaction& transaction, const Inode& inode, ByteRange range,
+                           uint64_t new_size) {
   // No kernel has the target of a new symbolic link.
   if (!S_ISREG(inode.mode)) {
-    co_return {};
+    return {};
   }
   CHECK(transaction.data_change != nullptr);
   DataChange& change = *transaction.data_change;
   if (change.file.requires_end_of_file && range.start != inode.size) {
-    co_return make_error(kNotAtEndOfFile);
+    return make_error(kNotAtEndOfFile);
   }
   change.inode = inode.id;
   const bool is_append = range.start == inode.size && range.end == new_size && new_size > 0;
-  CO_TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
+  TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
   if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||
       transaction.get_session<CoherenceContext>().node.page_caches.contains(inode.id)) {
-    CO_TRY(co_await PageCache::prepare_change(transaction, inode, range));
+    TRY(PageCache::prepare_change(transaction, inode, range));
   }
-  co_return {};
+  return {};
 }
 
 void prepare_owner_change(Transaction& transaction, InodeId inode) {

@@ -139,13 +139,6 @@ class LostFileLocks {
   // Fails with EIO if `caller` may be a former holder.
   Task<Status> check_call(Writer caller);
 
-  // Runs `change`, or fails with EIO for a former holder. Call it in the session that runs
-  // `change`.
-  template <typename T>
-  Task<Result<T>> guard_change(Writer writer, Task<Result<T>> change) {
-    return must_check_calls() ? run_guarded_change(writer, std::move(change)) : std::move(change);
-  }
-
   // The kernel does not report mmap. The thread that stands for a mapping through `writer.file` is
   // the last one that has read a page through it.
   void record_page_read(InodeId inode, const Writer& writer);
@@ -173,12 +166,6 @@ class LostFileLocks {
     uint64_t loss_count = 0;
     Instant expiry = Instant::min();
   };
-
-  template <typename T>
-  Task<Result<T>> run_guarded_change(Writer writer, Task<Result<T>> change) {
-    CO_TRY(co_await check_call(writer));
-    co_return co_await change;
-  }
 
   Task<> scan_processes();
   // Returns the IDs of the former holders among `process_ids`.

@@ -29,16 +29,16 @@ ResourceId get_move_resource(ResourceId inode_resource) {
   return make_resource(ResourceClass::kMove, get_resource_address(inode_resource));
 }
 
-uint64_t get_image_version(const SharedBytes& image) {
-  return image ? get_page_header(*image).version : 0;
+uint64_t get_image_version(ByteSpan image) {
+  return image.empty() ? 0 : get_page_header(image).version;
 }
 
 // Returns 0 for an invalid page.
 Task<uint64_t> read_inode_version(CoherenceContext& session, ResourceId resource) {
-  const auto read_version = [=](Transaction& transaction) -> Task<Result<uint64_t>> {
-    CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
-    co_return get_image_version(CO_TRY(
-        co_await transaction.read_image(resource, get_resource_address(resource), kSectorBytes)));
+  const auto read_version = [=](Transaction& transaction) -> Result<uint64_t> {
+    TRY(transaction.acquire_lock(resource, LockMode::kShared));
+    return get_image_version(
+        TRY(transaction.read_image(resource, get_resource_address(resource), kSectorBytes)));
   };
   co_return (co_await run_transaction(session, read_version)).value_or(0);
 }
@@ -98,7 +98,8 @@ void MoveWatcher::add_watch(InodeId directory, bool is_restored) {
   } else if (!is_new) {
     return;
   } else if (LockGuard guard = session_->locks->try_acquire(resource, LockMode::kShared)) {
-    watch.checked_version = get_image_version(guard.get_cache().value);
+    const SharedBytes& image = guard.get_cache().value;
+    watch.checked_version = image ? get_image_version(*image) : 0;
     keep_guard(resource, std::move(guard));
   } else {
     session_tasks_->spawn(follow_changes(resource, LockGuard()));
@@ -285,14 +286,14 @@ Task<bool> MoveWatcher::handle_announcement(ResourceId resource) {
 }
 
 Task<Result<InodeId>> MoveWatcher::find_parent(InodeId directory) {
-  return sessions_.run_operation([=](Transaction& transaction) -> Task<Result<InodeId>> {
-    const Inode inode = CO_TRY(co_await load_inode(transaction, directory, LockMode::kShared));
+  return sessions_.run_operation([=](Transaction& transaction) -> Result<InodeId> {
+    const Inode inode = TRY(load_inode(transaction, directory, LockMode::kShared));
     if (inode.link_count == 0) {
-      co_return make_error(ENOENT);
+      return make_error(ENOENT);
     }
-    const Inode parent = CO_TRY(co_await load_linked_inode(
-        transaction, inode.parent_address, /*is_directory=*/true, LockMode::kShared));
-    co_return parent.id;
+    const Inode parent = TRY(load_linked_inode(transaction, inode.parent_address,
+                                               /*is_directory=*/true, LockMode::kShared));
+    return parent.id;
   });
 }
 

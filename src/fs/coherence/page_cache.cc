@@ -250,17 +250,16 @@ Task<> PageCache::drop_pages_of_ended_session() {
   state_changed_.notify_all();
 }
 
-Task<Status> PageCache::prepare_change(Transaction& transaction, const Inode& inode,
-                                       ByteRange range) {
+Status PageCache::prepare_change(Transaction& transaction, const Inode& inode, ByteRange range) {
   const LocalNode& node = transaction.get_session<CoherenceContext>().node;
   const DataChange& change = *transaction.data_change;
   const size_t own_cache_count = find_cache(node, inode.id, change.file) == nullptr ? 0 : 1;
   if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||
       find_caches(node, inode.id).size() > own_cache_count) {
-    CO_TRY(co_await transaction.lock(get_page_resource(inode.id), LockMode::kSharedWrite));
+    TRY(transaction.acquire_lock(get_page_resource(inode.id), LockMode::kSharedWrite));
   }
   PageCache* const cache = find_cache(node, inode.id, change.file);
-  co_return cache == nullptr ? Status() : cache->prepare_own_change(transaction, range);
+  return cache == nullptr ? Status() : cache->prepare_own_change(transaction, range);
 }
 
 Status PageCache::prepare_own_change(Transaction& transaction, ByteRange range) {

@@ -59,7 +59,7 @@ class PageCache {
   bool is_dropping_pages() const { return is_dropping_; }
 
   // The part of prepare_data_change for pages.
-  static Task<Status> prepare_change(Transaction& transaction, const Inode& inode, ByteRange range);
+  static Status prepare_change(Transaction& transaction, const Inode& inode, ByteRange range);
   // Follows the end of a session, and precedes whatever lets its locks be reassigned early. An
   // invalidation that may be waiting for the next session is awaited only for a short time.
   static Task<> wait_for_dropped_pages(const LocalNode& node);

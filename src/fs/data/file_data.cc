@@ -51,11 +51,11 @@ struct Allocation {
   uint64_t end_block = 0;
 };
 
-Task<Result<Extents>> find_clipped_extents(Transaction& transaction, const Inode& inode,
-                                           uint64_t first_block, uint64_t end_block) {
-  Extents extents = CO_TRY(co_await find_extents(transaction, inode, first_block, end_block));
+Result<Extents> find_clipped_extents(Transaction& transaction, const Inode& inode,
+                                     uint64_t first_block, uint64_t end_block) {
+  Extents extents = TRY(find_extents(transaction, inode, first_block, end_block));
   clip_extents(extents, first_block, end_block);
-  co_return extents;
+  return extents;
 }
 
 uint64_t count_written_blocks(const Extents& extents) {
@@ -66,10 +66,10 @@ uint64_t count_written_blocks(const Extents& extents) {
   return block_count;
 }
 
-Task<> journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block) {
+void journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block) {
   auto& session = transaction.get_session<AllocationContext>();
   if (inode.data_journal_id != session.journal->get_id()) {
-    co_await end_data_epoch(session, inode);
+    end_data_epoch(transaction, inode);
     inode.data_epoch = generate_random() | 1;
     inode.data_journal_id = session.journal->get_id();
   }
@@ -78,11 +78,11 @@ Task<> journal_block(Transaction& transaction, Inode& inode, uint64_t address, B
 }
 
 // Frees the next batch of blocks beyond the size. Returns whether none is left.
-Task<Result<bool>> free_blocks_beyond_size(Transaction& transaction, Inode& inode) {
-  const bool is_done = CO_TRY(
-      co_await free_extents(transaction, inode, divide_rounding_up(inode.size, kBlockBytes)));
+Result<bool> free_blocks_beyond_size(Transaction& transaction, Inode& inode) {
+  const bool is_done =
+      TRY(free_extents(transaction, inode, divide_rounding_up(inode.size, kBlockBytes)));
   inode.set_flag(kInodeFlagTruncating, !is_done);
-  co_return is_done;
+  return is_done;
 }
 
 Task<Status> finish_truncation(AllocationContext& session, InodeId id) {
@@ -143,9 +143,8 @@ Extents list_partial_blocks(const Inode& inode, const Extents& extents, uint64_t
 
 // Completes the first and last block of a write with their verified content, which `old_extents`
 // map. Updates the inode's legacy checksum.
-Task<Result<StagedWrite>> pad_to_blocks(AllocationContext& session, Inode& inode,
-                                        const Extents& old_extents, uint64_t offset,
-                                        ByteSpan data) {
+Result<StagedWrite> pad_to_blocks(Transaction& transaction, Inode& inode,
+                                  const Extents& old_extents, uint64_t offset, ByteSpan data) {
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
   StagedWrite write{.byte_count = data.size(),
@@ -166,7 +165,7 @@ Task<Result<StagedWrite>> pad_to_blocks(AllocationContext& session, Inode& inode
       data.size() != padded_bytes) {
     if (!partial_blocks.empty()) {
       BlockRange range{inode.id, first_block, end_block, partial_blocks};
-      write.padded_data = CO_TRY(co_await read_block_range(session, std::move(range)));
+      write.padded_data = TRY(read_block_range(transaction, std::move(range)));
     }
     write.padded_data.resize(padded_bytes);
     write.blocks = write.padded_data;
@@ -189,14 +188,14 @@ Task<Result<StagedWrite>> pad_to_blocks(AllocationContext& session, Inode& inode
       })) {
     inode.invalidate_legacy_checksum();
   }
-  co_return write;
+  return write;
 }
 
 // Makes the blocks of `allocation` written extents with the checksums of `write`.
-Task<Status> map_written_blocks(Transaction& transaction, Inode& inode,
-                                const Allocation& allocation, const StagedWrite& write) {
+Status map_written_blocks(Transaction& transaction, Inode& inode, const Allocation& allocation,
+                          const StagedWrite& write) {
   for (const Extent& extent : allocation.old_extents) {
-    CO_TRY(co_await update_extent(transaction, inode, write.compute_checksummed_part(extent)));
+    TRY(update_extent(transaction, inode, write.compute_checksummed_part(extent)));
   }
   for (const Extent& extent : allocation.new_extents) {
     std::array parts = {clip_extent(extent, 0, write.first_checksummed_block),
@@ -204,18 +203,18 @@ Task<Status> map_written_blocks(Transaction& transaction, Inode& inode,
                         clip_extent(extent, write.end_checksummed_block, UINT64_MAX)};
     for (Extent& part : parts) {
       if (part.block_count > 0) {
-        CO_TRY(co_await insert_extent(transaction, inode, std::move(part)));
+        TRY(insert_extent(transaction, inode, std::move(part)));
       }
     }
   }
-  co_return {};
+  return {};
 }
 
 // Maps the blocks of `write`, and journals each or selects it for a direct write.
-Task<Status> stage_blocks(Transaction& transaction, Inode& inode, Allocation allocation,
-                          StagedWrite& write) {
+Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocation,
+                    StagedWrite& write) {
   auto& session = transaction.get_session<AllocationContext>();
-  CO_TRY(co_await map_written_blocks(transaction, inode, allocation, write));
+  TRY(map_written_blocks(transaction, inode, allocation, write));
   // From here on, unwritten blocks are new blocks too.
   bool has_unwritten_blocks = false;
   for (const Extent& extent : allocation.old_extents) {
@@ -228,12 +227,12 @@ Task<Status> stage_blocks(Transaction& transaction, Inode& inode, Allocation all
   if (has_unwritten_blocks) {
     // They may be written in place, and are live data until the record that made them unwritten is
     // durable.
-    co_await session.journal->wait_until_durable(
-        transaction.get_guard(inode.get_resource()).get_cache().visible_sequence);
+    transaction.run_before_commit(session.journal->wait_until_durable(
+        transaction.get_guard(inode.get_resource()).get_cache().visible_sequence));
   }
   BlockAddresses new_addresses =
       list_block_addresses(allocation.new_extents, write.first_block, write.get_end_block());
-  CO_TRY(co_await allocate_backing_for_data(session, new_addresses, !has_unwritten_blocks));
+  require_backing_for_data(transaction, new_addresses, !has_unwritten_blocks);
 
   const uint64_t hole_bytes =
       write.blocks.size() - count_written_blocks(allocation.old_extents) * kBlockBytes;
@@ -247,81 +246,87 @@ Task<Status> stage_blocks(Transaction& transaction, Inode& inode, Allocation all
   for (const Extents* extents : {&allocation.old_extents, &allocation.new_extents}) {
     for (const Extent& extent : *extents) {
       for (uint64_t index = 0; index < extent.block_count; ++index) {
-        co_await journal_block(transaction, inode, extent.address + index * kBlockBytes,
-                               write.get_block(extent.file_block + index));
+        journal_block(transaction, inode, extent.address + index * kBlockBytes,
+                      write.get_block(extent.file_block + index));
       }
     }
   }
-  co_return {};
+  return {};
 }
 
 // For an atomic write whose overwritten blocks a small journal cannot hold. It replaces them.
-Task<Result<StagedWrite>> stage_replacement(Transaction& transaction, Inode& inode,
-                                            Extents old_extents, uint64_t offset, ByteSpan data) {
-  auto& session = transaction.get_session<AllocationContext>();
-  StagedWrite write = CO_TRY(co_await pad_to_blocks(session, inode, old_extents, offset, data));
+Result<StagedWrite> stage_replacement(Transaction& transaction, Inode& inode, Extents old_extents,
+                                      uint64_t offset, ByteSpan data) {
+  StagedWrite write = TRY(pad_to_blocks(transaction, inode, old_extents, offset, data));
   const uint64_t end_block = write.get_end_block();
   const uint64_t reached_block =
-      CO_TRY(co_await free_extent_range(transaction, inode, write.first_block, end_block));
+      TRY(free_extent_range(transaction, inode, write.first_block, end_block));
   if (reached_block < end_block) {
-    co_return make_error(ENOSPC);  // The range empties too many nodes of the extent tree.
+    return make_error(ENOSPC);  // The range empties too many nodes of the extent tree.
   }
-  Allocation allocation = CO_TRY(allocate_holes(transaction, {}, write.first_block, end_block));
+  Allocation allocation = TRY(allocate_holes(transaction, {}, write.first_block, end_block));
   if (allocation.end_block < end_block) {
-    co_return make_error(ENOSPC);
+    return make_error(ENOSPC);
   }
-  CO_TRY(co_await stage_blocks(transaction, inode, std::move(allocation), write));
-  co_await end_data_epoch(session, inode);
-  co_return write;
+  TRY(stage_blocks(transaction, inode, std::move(allocation), write));
+  end_data_epoch(transaction, inode);
+  return write;
 }
 
 // The part of write_file_data that changes the extents and the journal.
-Task<Result<StagedWrite>> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
-                                          ByteSpan data) {
+Result<StagedWrite> stage_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                    ByteSpan data) {
   auto& session = transaction.get_session<AllocationContext>();
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
-  Extents old_extents =
-      CO_TRY(co_await find_clipped_extents(transaction, inode, first_block, end_block));
+  Extents old_extents = TRY(find_clipped_extents(transaction, inode, first_block, end_block));
   if (const uint64_t max_bytes = session.superblock.get_max_write_bytes();
       data.size() > max_bytes && count_written_blocks(old_extents) * kBlockBytes > max_bytes) {
-    co_return co_await stage_replacement(transaction, inode, std::move(old_extents), offset, data);
+    return stage_replacement(transaction, inode, std::move(old_extents), offset, data);
   }
   Allocation allocation =
-      CO_TRY(allocate_holes(transaction, std::move(old_extents), first_block, end_block));
+      TRY(allocate_holes(transaction, std::move(old_extents), first_block, end_block));
   if (allocation.end_block < end_block) {
     if (data.size() <= kMaxAtomicWriteBytes) {
-      co_return make_error(ENOSPC);
+      return make_error(ENOSPC);
     }
     data = data.first(allocation.end_block * kBlockBytes - offset);
   }
-  StagedWrite write =
-      CO_TRY(co_await pad_to_blocks(session, inode, allocation.old_extents, offset, data));
-  CO_TRY(co_await stage_blocks(transaction, inode, std::move(allocation), write));
-  co_return write;
+  StagedWrite write = TRY(pad_to_blocks(transaction, inode, allocation.old_extents, offset, data));
+  TRY(stage_blocks(transaction, inode, std::move(allocation), write));
+  return write;
+}
+
+Task<> write_directly(BufferContext& session, StagedWrite write) {
+  co_await write_file_blocks_durably(session, write.direct_addresses, write.blocks);
+}
+
+Task<> flush_journaled_data(TransactionContext& session, ResourceId resource) {
+  epoch_flush_count.add();
+  co_await session.journal->write_home(resource);
+  co_await flush_array(session);
 }
 
 }  // namespace
 
-Task<> end_data_epoch(TransactionContext& session, Inode& inode) {
+void end_data_epoch(Transaction& transaction, Inode& inode) {
   if (inode.data_epoch != 0 && inode.size > 0) {
-    epoch_flush_count.add();
-    co_await session.journal->write_home(inode.get_resource());
-    co_await flush_array(session);
+    transaction.run_before_commit(
+        flush_journaled_data(transaction.get_session(), inode.get_resource()));
   }
   inode.data_epoch = 0;
   inode.data_journal_id = 0;
 }
 
-Task<Result<bool>> continue_truncation(Transaction& transaction, InodeId id) {
-  Result<Inode> loaded = co_await load_inode(transaction, id, LockMode::kExclusive);
+Result<bool> continue_truncation(Transaction& transaction, InodeId id) {
+  Result<Inode> loaded = load_inode(transaction, id, LockMode::kExclusive);
   if (loaded ? (loaded->flags & kInodeFlagTruncating) == 0 : loaded.error().code == ESTALE) {
-    co_return true;
+    return true;
   }
-  Inode inode = CO_TRY(std::move(loaded));
-  const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
-  inode.store(transaction);
-  co_return is_done;
+  Inode inode = TRY(std::move(loaded));
+  const bool is_done = TRY(free_blocks_beyond_size(transaction, inode));
+  inode.store_page(transaction);
+  return is_done;
 }
 
 Status require_finished_truncation(Transaction& transaction, const Inode& inode) {
@@ -336,92 +341,90 @@ void store_changed_data(Transaction& transaction, Inode& inode) {
   inode.legacy_checksum_version += inode.get_legacy_checksum() ? 1 : 0;
   ++inode.data_change_count;
   inode.modification_time_ns = inode.change_time_ns = get_wall_time_ns();
-  inode.store(transaction);
+  inode.store_page(transaction);
 }
 
-Task<Status> zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
-                             uint64_t end_offset) {
+Status zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
+                       uint64_t end_offset) {
   if (offset == end_offset) {
-    co_return {};
+    return {};
   }
   const uint64_t block = offset / kBlockBytes;
-  const BlockRange range = CO_TRY(co_await map_block_range(transaction, inode, block, block + 1));
+  const BlockRange range = TRY(map_block_range(transaction, inode, block, block + 1));
   if (range.extents.empty()) {
-    co_return {};
+    return {};
   }
   const Extent& extent = range.extents.front();
-  Bytes content = CO_TRY(co_await read_block_range(transaction.get_session(), range));
+  Bytes content = TRY(read_block_range(transaction, range));
   std::fill_n(&content[offset % kBlockBytes], end_offset - offset, 0);
   if (extent.has_checksums() && !is_bug_planted(PlantedBug::kKeepChecksumOfZeroedBlock)) {
-    CO_TRY(co_await update_extent(transaction, inode, add_checksums(extent, content)));
+    TRY(update_extent(transaction, inode, add_checksums(extent, content)));
   }
-  co_await journal_block(transaction, inode, extent.address, content);
-  co_return {};
+  journal_block(transaction, inode, extent.address, content);
+  return {};
 }
 
-Task<Result<uint64_t>> preallocate_blocks(Transaction& transaction, Inode& inode,
-                                          uint64_t first_block, uint64_t end_block) {
-  Extents old_extents =
-      CO_TRY(co_await find_clipped_extents(transaction, inode, first_block, end_block));
+Result<uint64_t> preallocate_blocks(Transaction& transaction, Inode& inode, uint64_t first_block,
+                                    uint64_t end_block) {
+  Extents old_extents = TRY(find_clipped_extents(transaction, inode, first_block, end_block));
   Allocation allocation =
-      CO_TRY(allocate_holes(transaction, std::move(old_extents), first_block, end_block));
+      TRY(allocate_holes(transaction, std::move(old_extents), first_block, end_block));
   for (Extent& extent : allocation.new_extents) {
     extent.flags = kExtentFlagUnwritten | kExtentFlagChecksummed;
-    CO_TRY(co_await insert_extent(transaction, inode, std::move(extent)));
+    TRY(insert_extent(transaction, inode, std::move(extent)));
   }
-  co_return allocation.end_block - first_block;
+  return allocation.end_block - first_block;
 }
 
-Task<Result<uint64_t>> write_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
-                                       ByteSpan data) {
+Result<uint64_t> write_file_data(Transaction& transaction, Inode& inode, uint64_t offset,
+                                 ByteSpan data) {
   if (offset > kMaxFileBytes - data.size()) {
-    co_return make_error(EFBIG);
+    return make_error(EFBIG);
   }
-  CO_TRY(require_finished_truncation(transaction, inode));
+  TRY(require_finished_truncation(transaction, inode));
   const ByteRange range{offset, offset + data.size()};
-  CO_TRY(co_await prepare_data_change(transaction, inode, range, std::max(inode.size, range.end)));
+  TRY(prepare_data_change(transaction, inode, range, std::max(inode.size, range.end)));
   if (is_verified_as_whole(inode)) {
-    CO_TRY(co_await convert_legacy_checksum(transaction, inode));
+    TRY(convert_legacy_checksum(transaction, inode));
   }
-  const StagedWrite write = CO_TRY(co_await stage_file_data(transaction, inode, offset, data));
+  StagedWrite write = TRY(stage_file_data(transaction, inode, offset, data));
+  const uint64_t byte_count = write.byte_count;
   if (!write.direct_addresses.empty()) {
-    co_await write_file_blocks_durably(transaction.get_session(), write.direct_addresses,
-                                       write.blocks);
+    transaction.run_before_commit(write_directly(transaction.get_session(), std::move(write)));
   }
-  inode.size = std::max(inode.size, offset + write.byte_count);
+  inode.size = std::max(inode.size, offset + byte_count);
   store_changed_data(transaction, inode);
-  co_return write.byte_count;
+  return byte_count;
 }
 
-Task<Status> resize_file(Transaction& transaction, Inode& inode, uint64_t size) {
+Status resize_file(Transaction& transaction, Inode& inode, uint64_t size) {
   if (size > kMaxFileBytes) {
-    co_return make_error(EFBIG);
+    return make_error(EFBIG);
   }
-  CO_TRY(require_finished_truncation(transaction, inode));
-  CO_TRY(co_await prepare_data_change(transaction, inode, {.start = size}, size));
-  auto& session = transaction.get_session<AllocationContext>();
+  TRY(require_finished_truncation(transaction, inode));
+  TRY(prepare_data_change(transaction, inode, {.start = size}, size));
   if (size > 0 && is_verified_as_whole(inode)) {
-    CO_TRY(co_await convert_legacy_checksum(transaction, inode));
+    TRY(convert_legacy_checksum(transaction, inode));
   }
   // An unchanged size frees the blocks that are preallocated beyond it.
   if (const uint64_t old_size = std::exchange(inode.size, size); size <= old_size) {
-    const bool is_done = CO_TRY(co_await free_blocks_beyond_size(transaction, inode));
+    const bool is_done = TRY(free_blocks_beyond_size(transaction, inode));
     if (!transaction.ledger_changes.freed.empty()) {
-      co_await end_data_epoch(session, inode);
+      end_data_epoch(transaction, inode);
     }
     if (size < old_size) {
       inode.invalidate_legacy_checksum();
-      CO_TRY(co_await zero_block_part(transaction, inode, size, round_up(size, kBlockBytes)));
+      TRY(zero_block_part(transaction, inode, size, round_up(size, kBlockBytes)));
     }
     if (!is_done) {
-      CO_TRY(co_await require_feature(session, kFeatureTruncationEntries));
+      require_feature(transaction, kFeatureTruncationEntries);
       transaction.ledger_changes.added_orphan = {
           .address = inode.get_address(), .generation = inode.generation, .is_truncation = 1};
       transaction.run_after_commit([] { deferred_truncation_count.add(); });
     }
   }
   store_changed_data(transaction, inode);
-  co_return {};
+  return {};
 }
 
 }  // namespace tandemfs

@@ -19,36 +19,35 @@ constexpr size_t kOrderedFetchCount = 64;
 constexpr int64_t kRecentContentionNs = 1'000'000'000;
 
 // Returns nullopt if several nodes are changing the directory.
-Task<Result<std::optional<DirectoryNode>>> read_quiet_bucket(Transaction& transaction, InodeId id,
-                                                             uint64_t hash) {
-  const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
-  const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+Result<std::optional<DirectoryNode>> read_quiet_bucket(Transaction& transaction, InodeId id,
+                                                       uint64_t hash) {
+  const Directory directory = TRY(Directory::open(transaction, id));
+  const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
   const int64_t now_ns = get_wall_time_ns();
   if (root.is_shared()) {
-    co_return std::nullopt;
+    return std::nullopt;
   }
-  DirectoryNode bucket = CO_TRY(co_await directory.find_bucket(hash, LockMode::kShared));
+  DirectoryNode bucket = TRY(directory.find_bucket(hash, LockMode::kShared));
   if (bucket.contention_count > 0 &&
       std::abs(now_ns - bucket.contention_time_ns) < kRecentContentionNs) {
-    co_return std::nullopt;
+    return std::nullopt;
   }
-  co_return bucket;
+  return bucket;
 }
 
 // The inode may have been freed since its entry was read, so an invalid page is no error.
-Task<Result<std::optional<Inode>>> read_inode_if_valid(Transaction& transaction, InodeId id,
-                                                       LockMode mode) {
+Result<std::optional<Inode>> read_inode_if_valid(Transaction& transaction, InodeId id,
+                                                 LockMode mode) {
   const ResourceId resource = get_inode_resource(id);
-  CO_TRY(co_await transaction.lock(resource, mode));
-  const SharedBytes image =
-      CO_TRY(co_await transaction.read_image(resource, get_inode_address(id), kSectorBytes));
-  auto page = image ? InodePage::decode(*image) : std::nullopt;
+  TRY(transaction.acquire_lock(resource, mode));
+  const ByteSpan image = TRY(transaction.read_image(resource, get_inode_address(id), kSectorBytes));
+  auto page = InodePage::decode(image);
   if (!page || S_ISDIR(page->mode) != id.is_directory || page->link_count == 0 ||
       !is_valid_inode(transaction.get_session().superblock, *page)) {
-    co_return std::nullopt;
+    return std::nullopt;
   }
   id.generation = page->generation;
-  co_return Inode{std::move(*page), id};
+  return Inode{std::move(*page), id};
 }
 
 // The generation is unknown.
@@ -205,19 +204,19 @@ Task<> Prefetcher::handle_miss(Access access, Lookup lookup) {
 
 Task<> Prefetcher::fetch_inode(Access access, InodeId id) {
   const LockMode mode = access == Access::kRemoval ? LockMode::kExclusive : LockMode::kShared;
-  const auto body = [&](Transaction& transaction) -> Task<Status> {
+  const auto body = [&](Transaction& transaction) -> Status {
     if (!id.is_directory && mode == LockMode::kShared) {
       transaction.expect_update(get_inode_resource(id));
     }
-    const std::optional<Inode> inode = CO_TRY(co_await read_inode_if_valid(transaction, id, mode));
+    const std::optional<Inode> inode = TRY(read_inode_if_valid(transaction, id, mode));
     if (inode && id.is_directory) {
-      CO_TRY(co_await Directory(transaction, *inode).read_root(mode));
+      TRY(Directory(transaction, *inode).read_root(mode));
     } else if (inode && access == Access::kRead && inode->size > 0 &&
                inode->size <= kMaxFileBytesToPrefetch && !contents_.contains(id.number)) {
-      Bytes bytes = CO_TRY(co_await read_file_data(transaction, *inode, 0, inode->size));
+      Bytes bytes = TRY(read_file_data(transaction, *inode, 0, inode->size));
       store_content(*inode, std::move(bytes));
     }
-    co_return {};
+    return {};
   };
   prefetched_inode_count.add(access == Access::kRead ? 0 : 1);
   // The operation that needs the inode reports any error.

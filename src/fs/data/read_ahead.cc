@@ -15,32 +15,51 @@ constexpr uint64_t kMaxRangeBytes = 256 * kKibibyte;
 
 }  // namespace
 
-Task<Result<Bytes>> ReadAhead::read_data(Transaction& transaction, const Inode& inode,
-                                         uint64_t offset, uint64_t length) {
+Result<Bytes> ReadAhead::read_data(Transaction& transaction, const Inode& inode, uint64_t offset,
+                                   uint64_t length) {
   length = std::min(length, inode.size - std::min(offset, inode.size));
+  if (length == 0) {
+    return Bytes();
+  }
+  auto& content = transaction.get_state<std::optional<Bytes>>({inode.id.number, offset, length});
+  if (content) {
+    return *std::exchange(content, std::nullopt);
+  }
+  TransactionContext& session = transaction.get_session();
+  BlockRange range = TRY(map_block_range(transaction, inode, offset / kBlockBytes,
+                                         divide_rounding_up(offset + length, kBlockBytes)));
   const auto found = std::ranges::find_if(streams_, [&](const ReadStream& stream) {
     return stream.inode == inode.id && stream.next_offset == offset &&
            stream.data_change_count == inode.data_change_count;
   });
   std::list<ReadStream> current;
-  Bytes content;
-  if (found == streams_.end() ||
-      transaction.get_session().node.options.optimizations.disables_read_ahead) {
-    content = CO_TRY(co_await read_file_data(transaction, inode, offset, length));
-    if (offset + length < inode.size) {
-      current.push_back({inode.id, inode.data_change_count, offset, offset + length});
-    }
-  } else {
+  if (found != streams_.end() && !session.node.options.optimizations.disables_read_ahead) {
+    TRY(request_ranges(transaction, inode, *found, length));
     current.splice(current.end(), streams_, found);
-    CO_TRY(co_await request_ranges(transaction, inode, current.front(), length));
-    Result<Bytes> prefetched = co_await consume_ranges(current.front(), length);
-    if (!prefetched) {
-      // The damage may lie outside this read.
-      co_return co_await read_file_data(transaction, inode, offset, length);
-    }
-    content = std::move(*prefetched);
+  } else if (offset + length < inode.size) {
+    current.push_back({inode.id, inode.data_change_count, offset, offset});
+  } else {
+    return transaction.restart_for_result(
+        content, read_byte_range(session, std::move(range), offset, length));
   }
-  if (offset + length < inode.size) {
+  return transaction.restart_for_result(
+      content, advance_stream(session, std::move(current), std::move(range), length, inode.size));
+}
+
+Task<Result<Bytes>> ReadAhead::advance_stream(BufferContext& session, std::list<ReadStream> current,
+                                              BlockRange range, uint64_t length,
+                                              uint64_t file_size) {
+  ReadStream& stream = current.front();
+  const uint64_t offset = stream.next_offset;
+  Result<Bytes> content;
+  if (stream.ranges.empty()) {
+    content = CO_TRY(co_await read_byte_range(session, std::move(range), offset, length));
+    stream.next_offset += length;
+  } else if (content = co_await consume_ranges(stream, length); !content) {
+    // The damage may lie outside this read.
+    co_return co_await read_byte_range(session, std::move(range), offset, length);
+  }
+  if (stream.next_offset < file_size) {
     streams_.splice(streams_.begin(), current);
   }
   if (streams_.size() > kMaxStreamCount) {
@@ -50,8 +69,8 @@ Task<Result<Bytes>> ReadAhead::read_data(Transaction& transaction, const Inode& 
 }
 
 // The window is twice what the stream has read, which bounds the wasted transfers.
-Task<Status> ReadAhead::request_ranges(Transaction& transaction, const Inode& inode,
-                                       ReadStream& stream, uint64_t length) {
+Status ReadAhead::request_ranges(Transaction& transaction, const Inode& inode, ReadStream& stream,
+                                 uint64_t length) {
   const auto load_range = [](Task<Result<Bytes>> read, std::shared_ptr<Range> range) -> Task<> {
     range->content = co_await read;
     range->is_loaded.set();
@@ -65,15 +84,15 @@ Task<Status> ReadAhead::request_ranges(Transaction& transaction, const Inode& in
                                           : stream.ranges.back()->end_offset;
   while (offset < std::min(stream.next_offset + length + window_bytes, inode.size)) {
     const uint64_t end_offset = std::min(offset + range_bytes, round_up(inode.size, kBlockBytes));
-    BlockRange blocks = CO_TRY(co_await map_block_range(transaction, inode, offset / kBlockBytes,
-                                                        end_offset / kBlockBytes));
+    BlockRange blocks =
+        TRY(map_block_range(transaction, inode, offset / kBlockBytes, end_offset / kBlockBytes));
     const auto& range = stream.ranges.emplace_back(std::make_shared<Range>());
     range->offset = blocks.first_block * kBlockBytes;
     range->end_offset = offset = blocks.end_block * kBlockBytes;
     prefetched_byte_count.add(range->end_offset - range->offset);
     session.scope.spawn(load_range(prefetch_block_range(session, std::move(blocks)), range));
   }
-  co_return {};
+  return {};
 }
 
 Task<Result<Bytes>> ReadAhead::consume_ranges(ReadStream& stream, uint64_t length) {

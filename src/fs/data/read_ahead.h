@@ -17,13 +17,15 @@ namespace tandemfs {
 
 class Transaction;
 struct Inode;
+struct BlockRange;
+struct BufferContext;
 
 // Belongs to one session, because a lost transaction's change count may be used again.
 class ReadAhead {
  public:
   // Like read_file_data.
-  Task<Result<Bytes>> read_data(Transaction& transaction, const Inode& inode, uint64_t offset,
-                                uint64_t length);
+  Result<Bytes> read_data(Transaction& transaction, const Inode& inode, uint64_t offset,
+                          uint64_t length);
 
  private:
   // Whole blocks of a file.
@@ -43,8 +45,12 @@ class ReadAhead {
     std::deque<std::shared_ptr<Range>> ranges;  // Consecutive; the first includes next_offset.
   };
 
-  static Task<Status> request_ranges(Transaction& transaction, const Inode& inode,
-                                     ReadStream& stream, uint64_t length);
+  static Status request_ranges(Transaction& transaction, const Inode& inode, ReadStream& stream,
+                               uint64_t length);
+  // Reads `length` bytes from the one stream of `current`, and keeps it if the file continues.
+  // `range` maps those bytes, in case the stream has no valid ranges.
+  Task<Result<Bytes>> advance_stream(BufferContext& session, std::list<ReadStream> current,
+                                     BlockRange range, uint64_t length, uint64_t file_size);
   static Task<Result<Bytes>> consume_ranges(ReadStream& stream, uint64_t length);
 
   std::list<ReadStream> streams_;  // The most recently used is first. Omits those in use.

@@ -51,74 +51,105 @@ Task<Result<Bytes>> read_and_verify(BufferContext& session, BlockRange range, bo
   co_return make_error(EIO);
 }
 
+struct LegacyContent {
+  Bytes bytes;
+  bool is_damaged = false;
+};
+
+Task<Result<LegacyContent>> read_legacy_content(BufferContext& session, BlockRange range) {
+  Bytes content = CO_TRY(co_await read_unverified(session, range));
+  const DataCheck check = check_content(range, content);
+  if (check.is_damaged()) {
+    report_damage(range, check);
+  }
+  co_return LegacyContent{std::move(content), check.is_damaged()};
+}
+
 }  // namespace
 
 bool is_verified_as_whole(const Inode& inode) {
   return inode.get_legacy_checksum() && inode.size <= kMaxWholeFileBytes;
 }
 
-Task<Result<BlockRange>> map_block_range(Transaction& transaction, const Inode& inode,
-                                         uint64_t first_block, uint64_t end_block) {
+Result<BlockRange> map_block_range(Transaction& transaction, const Inode& inode,
+                                   uint64_t first_block, uint64_t end_block) {
   BlockRange range{inode.id, first_block, end_block};
   if (is_verified_as_whole(inode)) {
     range.first_block = 0;
     range.end_block = divide_rounding_up(inode.size, kBlockBytes);
     range.legacy_checksum = inode.get_legacy_checksum();
   }
-  range.extents =
-      CO_TRY(co_await find_extents(transaction, inode, range.first_block, range.end_block));
+  range.extents = TRY(find_extents(transaction, inode, range.first_block, range.end_block));
   std::erase_if(range.extents, std::mem_fn(&Extent::is_unwritten));
   clip_extents(range.extents, range.first_block, range.end_block);
-  co_return range;
+  return range;
 }
 
-Task<Result<Bytes>> read_block_range(BufferContext& session, BlockRange range) {
-  return read_and_verify(session, std::move(range), /*reports_damage=*/true);
+Result<Bytes> read_block_range(Transaction& transaction, BlockRange range) {
+  auto& content = transaction.get_state<std::optional<Bytes>>(
+      {get_inode_resource(range.inode), range.first_block, range.end_block});
+  if (content) {
+    return *content;
+  }
+  return transaction.restart_for_result(
+      content,
+      read_and_verify(transaction.get_session(), std::move(range), /*reports_damage=*/true));
 }
 
 Task<Result<Bytes>> prefetch_block_range(BufferContext& session, BlockRange range) {
   return read_and_verify(session, std::move(range), /*reports_damage=*/false);
 }
 
-Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
-                                   uint64_t length) {
-  if (offset >= inode.size || length == 0) {
-    co_return Bytes();
-  }
-  length = std::min(length, inode.size - offset);
-  BlockRange range = CO_TRY(co_await map_block_range(
-      transaction, inode, offset / kBlockBytes, divide_rounding_up(offset + length, kBlockBytes)));
+Task<Result<Bytes>> read_byte_range(BufferContext& session, BlockRange range, uint64_t offset,
+                                    uint64_t length) {
   const auto skipped_bytes = static_cast<ptrdiff_t>(offset - range.first_block * kBlockBytes);
-  Bytes content = CO_TRY(co_await read_block_range(transaction.get_session(), std::move(range)));
+  Bytes content =
+      CO_TRY(co_await read_and_verify(session, std::move(range), /*reports_damage=*/true));
   content.erase(content.begin(), content.begin() + skipped_bytes);
   content.resize(length);
   co_return content;
 }
 
-Task<Status> convert_legacy_checksum(Transaction& transaction, Inode& inode) {
-  const BlockRange range = CO_TRY(co_await map_block_range(transaction, inode, 0, 0));
+Result<Bytes> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
+                             uint64_t length) {
+  if (offset >= inode.size || length == 0) {
+    return Bytes();
+  }
+  auto& content = transaction.get_state<std::optional<Bytes>>({inode.id.number, offset, length});
+  if (content) {
+    return *std::exchange(content, std::nullopt);
+  }
+  length = std::min(length, inode.size - offset);
+  BlockRange range = TRY(map_block_range(transaction, inode, offset / kBlockBytes,
+                                         divide_rounding_up(offset + length, kBlockBytes)));
+  return transaction.restart_for_result(
+      content, read_byte_range(transaction.get_session(), std::move(range), offset, length));
+}
+
+Status convert_legacy_checksum(Transaction& transaction, Inode& inode) {
+  const BlockRange range = TRY(map_block_range(transaction, inode, 0, 0));
   inode.invalidate_legacy_checksum();
   if (range.extents.empty()) {
-    co_return {};
+    return {};
   }
-  const Bytes content = CO_TRY(co_await read_unverified(transaction.get_session(), range));
-  const DataCheck check = check_content(range, content);
-  if (check.is_damaged()) {
-    report_damage(range, check);
+  auto& content = transaction.get_state<std::optional<LegacyContent>>({inode.get_resource()});
+  if (!content) {
+    return transaction.restart_for_result(content,
+                                          read_legacy_content(transaction.get_session(), range));
   }
   for (const Extent& extent : range.extents) {
     if (extent.has_checksums()) {
       continue;
     }
     Extent converted =
-        add_checksums(extent, ByteSpan(content).subspan(extent.file_block * kBlockBytes));
+        add_checksums(extent, ByteSpan(content->bytes).subspan(extent.file_block * kBlockBytes));
     for (BlockChecksum& checksum : converted.checksums) {
-      checksum = check.is_damaged() ? ~checksum : checksum;
+      checksum = content->is_damaged ? ~checksum : checksum;
     }
-    CO_TRY(co_await update_extent(transaction, inode, std::move(converted)));
+    TRY(update_extent(transaction, inode, std::move(converted)));
   }
   transaction.run_after_commit([] { conversion_count.add(); });
-  co_return {};
+  return {};
 }
 
 }  // namespace tandemfs

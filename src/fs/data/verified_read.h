@@ -19,20 +19,25 @@ struct BlockRange {
 bool is_verified_as_whole(const Inode& inode);
 
 // Returns a range that includes [first_block, end_block), which lies within the file's size.
-Task<Result<BlockRange>> map_block_range(Transaction& transaction, const Inode& inode,
-                                         uint64_t first_block, uint64_t end_block);
+Result<BlockRange> map_block_range(Transaction& transaction, const Inode& inode,
+                                   uint64_t first_block, uint64_t end_block);
 
 // These require at least one block, and fail with EIO if one is damaged or unreadable.
-Task<Result<Bytes>> read_block_range(BufferContext& session, BlockRange range);
+// A transaction reads each range once, so equal bounds must imply equal extents.
+Result<Bytes> read_block_range(Transaction& transaction, BlockRange range);
 // Logs no damage, because without the inode's lock a concurrent change looks the same.
 Task<Result<Bytes>> prefetch_block_range(BufferContext& session, BlockRange range);
 
-Task<Result<Bytes>> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
-                                   uint64_t length);
+// Returns the bytes [offset, offset + length) of `range`, which covers them.
+Task<Result<Bytes>> read_byte_range(BufferContext& session, BlockRange range, uint64_t offset,
+                                    uint64_t length);
+
+Result<Bytes> read_file_data(Transaction& transaction, const Inode& inode, uint64_t offset,
+                             uint64_t length);
 
 // Replaces the legacy checksum of an inode that is_verified_as_whole with one for each block. If
 // the file is damaged, they all are wrong. It precedes any other change of the content, and leaves
 // storing the inode to the caller.
-Task<Status> convert_legacy_checksum(Transaction& transaction, Inode& inode);
+Status convert_legacy_checksum(Transaction& transaction, Inode& inode);
 
 }  // namespace tandemfs

@@ -28,57 +28,63 @@ struct BucketRange {
 };
 
 // Returns the buckets from that of `hash` up to the next index page. Reads none of them.
-Task<Result<BucketRange>> find_buckets(Transaction& transaction, InodeId id, uint64_t hash) {
-  const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
-  DirectoryNode node = CO_TRY(co_await directory.read_root(LockMode::kShared));
+Result<BucketRange> find_buckets(Transaction& transaction, InodeId id, uint64_t hash) {
+  const Directory directory = TRY(Directory::open(transaction, id));
+  DirectoryNode node = TRY(directory.read_root(LockMode::kShared));
   if (node.has_children == 0) {
-    co_return BucketRange();
+    return BucketRange();
   }
   std::vector<DirectoryChild> next_indexes;
   for (size_t depth = 0; depth < kMaxDirectoryDepth && node.covers_hash(hash); ++depth) {
-    const std::vector<DirectoryChild> children = CO_TRY(node.get_children());
+    const std::vector<DirectoryChild> children = TRY(node.get_children());
     const auto first = children.begin() + static_cast<ptrdiff_t>(find_child_index(children, hash));
     const auto end = std::find_if(first, children.end(),
                                   [](const DirectoryChild& child) { return child.is_index; });
     if (first != end) {
-      co_return BucketRange{{first, end},
-                            end == children.end() ? node.last_hash : end->first_hash - 1,
-                            std::move(next_indexes)};
+      return BucketRange{{first, end},
+                         end == children.end() ? node.last_hash : end->first_hash - 1,
+                         std::move(next_indexes)};
     }
     next_indexes.assign(first + 1,
                         first + std::min(1 + kPrefetchedIndexCount, children.end() - first));
     std::erase_if(next_indexes, [](const DirectoryChild& child) { return !child.is_index; });
-    node = CO_TRY(co_await directory.read_child(*first, LockMode::kShared));
+    node = TRY(directory.read_child(*first, LockMode::kShared));
   }
-  co_return report_corrupt_page(node.get_address());
+  return report_corrupt_page(node.get_address());
 }
 
 // The page may have been freed, and an error is found again when the page is needed.
 Task<> prefetch_index(DirectoryContext& session, DirectoryChild child) {
   const ResourceId resource = get_child_resource(child);
-  std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Task<Status> {
-    CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
-    CO_TRY(co_await transaction.read_image(resource, child.address, kBlockBytes));
-    co_return {};
+  std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Status {
+    TRY(transaction.acquire_lock(resource, LockMode::kShared));
+    TRY(transaction.read_image(resource, child.address, kBlockBytes));
+    return {};
   });
 }
 
 // Appends the buckets below `node`, and leaves the index pages locked. Stops at a size limit.
-Task<Status> collect_buckets(const Directory& directory, const DirectoryNode& node, size_t depth,
-                             std::vector<DirectoryChild>& buckets) {
+Status collect_buckets(const Directory& directory, const DirectoryNode& node, size_t depth,
+                       std::vector<DirectoryChild>& buckets) {
   if (depth == kMaxDirectoryDepth) {
-    co_return report_corrupt_page(node.get_address());
+    return report_corrupt_page(node.get_address());
   }
-  const std::vector<DirectoryChild> children = CO_TRY(node.get_children());
+  const std::vector<DirectoryChild> children = TRY(node.get_children());
+  TRY(directory.request_indexes(children));
   for (const DirectoryChild& child : children) {
     if (!child.is_index) {
       buckets.push_back(child);
     } else if (buckets.size() <= kMaxSparseBucketCount) {
-      const DirectoryNode index = CO_TRY(co_await directory.read_child(child, LockMode::kShared));
-      CO_TRY(co_await collect_buckets(directory, index, depth + 1, buckets));
+      const DirectoryNode index = TRY(directory.read_child(child, LockMode::kShared));
+      TRY(collect_buckets(directory, index, depth + 1, buckets));
     }
   }
-  co_return {};
+  return {};
+}
+
+Task<> read_lengths(LockClient& locks, std::vector<ResourceId> resources,
+                    std::vector<uint16_t>& lengths) {
+  lengths = co_await locks.read_value_lengths(resources);
 }
 
 }  // namespace
@@ -100,20 +106,20 @@ BucketReader::BucketReader(DirectoryContext& session, const Inode& directory,
 Task<Status> BucketReader::skip_empty_buckets() {
   std::vector<DirectoryChild> buckets;
   std::vector<uint16_t> lengths;
-  CO_TRY(co_await run_transaction(session_, [&](Transaction& transaction) -> Task<Status> {
+  CO_TRY(co_await run_transaction(session_, [&](Transaction& transaction) -> Status {
     buckets.clear();
     lengths.clear();
-    const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_));
-    const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+    const Directory directory = TRY(Directory::open(transaction, directory_));
+    const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
     if (root.has_children != 0) {
-      CO_TRY(co_await collect_buckets(directory, root, 0, buckets));
+      TRY(collect_buckets(directory, root, 0, buckets));
     }
     if (buckets.size() <= kMaxSparseBucketCount) {
       std::vector<ResourceId> resources(buckets.size());
       std::ranges::transform(buckets, resources.begin(), get_child_resource);
-      lengths = co_await session_.locks->read_value_lengths(resources);
+      transaction.run_before_commit(read_lengths(*session_.locks, std::move(resources), lengths));
     }
-    co_return {};
+    return {};
   }));
   for (size_t index = 0; index < lengths.size(); ++index) {
     PendingBucket& pending = unrequested_.emplace_back(buckets[index]);
@@ -223,11 +229,10 @@ Task<> BucketReader::fetch_bucket(PendingBucket& pending) {
 }
 
 Task<Result<DirectoryNode>> BucketReader::read_locked_bucket(uint64_t hash) {
-  return run_transaction(
-      session_, [this, hash](Transaction& transaction) -> Task<Result<DirectoryNode>> {
-        const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_));
-        co_return co_await directory.find_bucket(hash, LockMode::kShared);
-      });
+  return run_transaction(session_, [this, hash](Transaction& transaction) -> Result<DirectoryNode> {
+    const Directory directory = TRY(Directory::open(transaction, directory_));
+    return directory.find_bucket(hash, LockMode::kShared);
+  });
 }
 
 // A page that is read after the snapshot may be newer than it, but is whole and committed.

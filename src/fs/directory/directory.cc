@@ -39,7 +39,7 @@ void DirectoryNode::set_changes(const ChangeSummary& changes) {
   change_count = changes.change_count;
 }
 
-void DirectoryNode::store(Transaction& transaction) const {
+void DirectoryNode::store_page(Transaction& transaction) const {
   transaction.write_image(resource, get_address(), encode());
   if (role == DirectoryRole::kIndex) {
     transaction.get_session<DirectoryContext>().hints.erase_index(get_address());
@@ -97,36 +97,36 @@ uint16_t update_contention(Transaction& transaction, DirectoryNode& node) {
   return node.contention_count;
 }
 
-Task<Result<Directory>> Directory::open(Transaction& transaction, InodeId id) {
+Result<Directory> Directory::open(Transaction& transaction, InodeId id) {
   if (!id.is_directory) {
-    co_return make_error(ENOTDIR);
+    return make_error(ENOTDIR);
   }
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  co_return Directory(transaction, std::move(inode));
+  Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
+  return Directory(transaction, std::move(inode));
 }
 
 bool Directory::owns_page(const DirectoryFields& fields) const {
   return fields.inode_address == inode.get_address() && fields.inode_generation == inode.generation;
 }
 
-Task<Result<std::optional<DirectoryNode>>> Directory::try_read_node(ResourceId resource,
-                                                                    DirectoryRole role,
-                                                                    LockMode mode) const {
-  CO_TRY(co_await transaction_->lock(resource, mode));
-  const SharedBytes image = CO_TRY(
-      co_await transaction_->read_image(resource, get_resource_address(resource), kBlockBytes));
-  auto page = image ? DirectoryPage::decode(*image) : std::nullopt;
+Result<std::optional<DirectoryNode>> Directory::try_read_node(ResourceId resource,
+                                                              DirectoryRole role,
+                                                              LockMode mode) const {
+  TRY(transaction_->acquire_lock(resource, mode));
+  const ByteSpan image =
+      TRY(transaction_->read_image(resource, get_resource_address(resource), kBlockBytes));
+  auto page = DirectoryPage::decode(image);
   if (!page || page->role != role || !owns_page(*page) || !has_valid_shape(*page)) {
-    co_return std::nullopt;
+    return std::nullopt;
   }
-  co_return DirectoryNode{std::move(*page), resource};
+  return DirectoryNode{std::move(*page), resource};
 }
 
-Task<Result<DirectoryNode>> Directory::read_node(ResourceId resource, DirectoryRole role,
-                                                 LockMode mode) const {
-  auto node = CO_TRY(co_await try_read_node(resource, role, mode));
+Result<DirectoryNode> Directory::read_node(ResourceId resource, DirectoryRole role,
+                                           LockMode mode) const {
+  auto node = TRY(try_read_node(resource, role, mode));
   if (!node) {
-    co_return report_corrupt_page(get_resource_address(resource));
+    return report_corrupt_page(get_resource_address(resource));
   }
   if (role == DirectoryRole::kRoot) {
     convert_legacy_times(*node);
@@ -134,56 +134,64 @@ Task<Result<DirectoryNode>> Directory::read_node(ResourceId resource, DirectoryR
     shared_period_id_ = node->is_shared() ? std::optional(node->change_time_ns) : std::nullopt;
     has_subdirectory_count_ = node->subdirectory_count != kUnknownSubdirectoryCount;
   }
-  co_return std::move(*node);
+  return std::move(*node);
 }
 
-Task<Result<DirectoryNode>> Directory::read_root(LockMode mode) const {
+Result<DirectoryNode> Directory::read_root(LockMode mode) const {
   return read_node(get_root_resource(), DirectoryRole::kRoot, mode);
 }
 
-Task<Result<DirectoryNode>> Directory::read_child(const DirectoryChild& child,
-                                                  LockMode mode) const {
+Result<DirectoryNode> Directory::read_child(const DirectoryChild& child, LockMode mode) const {
   return read_node(get_child_resource(child),
                    child.is_index ? DirectoryRole::kIndex : DirectoryRole::kBucket, mode);
 }
 
-Task<Result<std::vector<DirectoryNode>>> Directory::read_path(uint64_t hash,
-                                                              LockMode bucket_mode) const {
+Status Directory::request_indexes(std::span<const DirectoryChild> children) const {
+  Status status;
+  for (const DirectoryChild& child : children) {
+    const ResourceId resource = get_child_resource(child);
+    if (child.is_index && (!transaction_->acquire_lock(resource, LockMode::kShared) ||
+                           !transaction_->read_image(resource, child.address, kBlockBytes))) {
+      status = make_error(kRestart);
+    }
+  }
+  return status;
+}
+
+Result<std::vector<DirectoryNode>> Directory::read_path(uint64_t hash, LockMode bucket_mode) const {
   std::vector<DirectoryNode> path;
-  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  DirectoryNode root = TRY(read_root(LockMode::kShared));
   if (root.has_children == 0) {
-    CO_TRY(co_await transaction_->lock(root.resource, bucket_mode));
+    TRY(transaction_->acquire_lock(root.resource, bucket_mode));
   }
   path.push_back(std::move(root));
   while (path.back().has_children != 0) {
     const DirectoryNode& parent = path.back();
-    auto children = CO_TRY(parent.get_children());
+    auto children = TRY(parent.get_children());
     const DirectoryChild child = children[find_child_index(children, hash)];
     if (parent.role == DirectoryRole::kIndex) {
       get_session().hints.store_index(parent.get_address(), {parent, std::move(children)});
     }
-    DirectoryNode node =
-        CO_TRY(co_await read_child(child, child.is_index ? LockMode::kShared : bucket_mode));
+    DirectoryNode node = TRY(read_child(child, child.is_index ? LockMode::kShared : bucket_mode));
     if (!node.covers_hash(hash) || path.size() == kMaxDirectoryDepth) {
-      co_return report_corrupt_page(node.get_address());
+      return report_corrupt_page(node.get_address());
     }
     path.push_back(std::move(node));
   }
-  co_return path;
+  return path;
 }
 
-Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
-                                                   bool may_update) const {
+Result<DirectoryNode> Directory::find_bucket(uint64_t hash, LockMode mode, bool may_update) const {
   DirectoryHints& hints = get_session().hints;
   if (may_update && !hints.is_shared(inode.directory_root_address)) {
     transaction_->expect_update(get_root_resource());
   }
-  DirectoryNode root = CO_TRY(co_await read_root(LockMode::kShared));
+  DirectoryNode root = TRY(read_root(LockMode::kShared));
   if (root.has_children == 0) {
-    CO_TRY(co_await transaction_->lock(root.resource, mode));
-    co_return root;
+    TRY(transaction_->acquire_lock(root.resource, mode));
+    return root;
   }
-  const auto children = CO_TRY(root.get_children());
+  const auto children = TRY(root.get_children());
   DirectoryChild child = children[find_child_index(children, hash)];
   uint64_t hint_address = 0;
   for (size_t depth = 0; child.is_index && depth < kMaxDirectoryDepth; ++depth) {
@@ -198,23 +206,22 @@ Task<Result<DirectoryNode>> Directory::find_bucket(uint64_t hash, LockMode mode,
     if (may_update) {
       transaction_->expect_update(get_child_resource(child));
     }
-    auto bucket =
-        CO_TRY(co_await try_read_node(get_child_resource(child), DirectoryRole::kBucket, mode));
+    auto bucket = TRY(try_read_node(get_child_resource(child), DirectoryRole::kBucket, mode));
     if (bucket && bucket->covers_hash(hash)) {
-      co_return std::move(*bucket);
+      return std::move(*bucket);
     }
     transaction_->get_guard(get_child_resource(child)).return_when_idle();
     hints.erase_index(hint_address);
   }
   index_lookup_count.add();
-  auto path = CO_TRY(co_await read_path(hash, mode));
+  auto path = TRY(read_path(hash, mode));
   if (hints.is_shared(inode.directory_root_address)) {
     // The hints suffice from now on, and the next split then needs no revocation.
     for (size_t level = 1; level + 1 < path.size(); ++level) {
       transaction_->get_guard(path[level].resource).return_when_idle();
     }
   }
-  co_return std::move(path.back());
+  return std::move(path.back());
 }
 
 boost::container::small_vector<const LockGuard*, 2> Directory::list_root_guards() const {
@@ -231,16 +238,16 @@ boost::container::small_vector<const LockGuard*, 2> Directory::list_root_guards(
 // The transaction waits in at most one such queue, and afterwards holds no other lock. An ordinary
 // restart would take its earlier locks again, such as another root exclusively, before it could see
 // that it needs none of them.
-Task<Status> Directory::upgrade_shared_root() const {
+Status Directory::upgrade_shared_root() const {
   Transaction& transaction = *transaction_;
   if (transaction.find_guard(transaction.root_upgrade_resource) != nullptr) {
     transaction.return_after_commit(transaction.root_upgrade_resource);
   } else if (transaction.get_guard(get_root_resource()).get_mode() != LockMode::kExclusive) {
     transaction.root_upgrade_resource = get_root_upgrade_resource();
     transaction.allow_retry(transaction.root_upgrade_resource);
-    co_return transaction.restart_with_lock(transaction.root_upgrade_resource);
+    return transaction.restart_with_lock(transaction.root_upgrade_resource);
   }
-  co_return co_await transaction.lock(get_root_resource(), LockMode::kExclusive);
+  return transaction.acquire_lock(get_root_resource(), LockMode::kExclusive);
 }
 
 void Directory::request_retries() const {
@@ -253,15 +260,14 @@ void Directory::depend_on_name_only(HashedName name) const {
   transaction_->depend_on_name_only({inode.id.number, name.hash});
 }
 
-Task<Result<std::optional<EntryTarget>>> Directory::find_entry(HashedName name,
-                                                               LockMode mode) const {
+Result<std::optional<EntryTarget>> Directory::find_entry(HashedName name, LockMode mode) const {
   const bool may_update = mode == LockMode::kShared && !get_session().hints.is_path_step(name.hash);
-  const DirectoryNode bucket = CO_TRY(co_await find_bucket(name.hash, mode, may_update));
-  const EntryPosition position = CO_TRY(bucket.find_position(name));
+  const DirectoryNode bucket = TRY(find_bucket(name.hash, mode, may_update));
+  const EntryPosition position = TRY(bucket.find_position(name));
   if (!position.entry) {
-    co_return std::nullopt;
+    return std::nullopt;
   }
-  co_return EntryTarget{position.entry->inode_address, position.entry->type};
+  return EntryTarget{position.entry->inode_address, position.entry->type};
 }
 
 }  // namespace tandemfs

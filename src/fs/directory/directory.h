@@ -28,7 +28,7 @@ struct DirectoryNode : DirectoryPage {
   // Of a bucket: its changes in the last shared period in which it had any.
   ChangeSummary get_changes() const { return {change_time_ns, modification_time_ns, change_count}; }
   void set_changes(const ChangeSummary& changes);
-  void store(Transaction& transaction) const;
+  void store_page(Transaction& transaction) const;
   Result<EntryPosition> find_position(HashedName name) const;
   Result<std::vector<DirectoryEntry>> get_entries() const;
   Result<std::vector<DirectoryChild>> get_children() const;
@@ -56,7 +56,7 @@ enum class EntryChangeKind : uint8_t {
 class Directory {
  public:
   // Locks the inode shared. Fails with ENOTDIR for another type.
-  static Task<Result<Directory>> open(Transaction& transaction, InodeId id);
+  static Result<Directory> open(Transaction& transaction, InodeId id);
   Directory(Transaction& transaction, Inode locked_inode)
       : inode(std::move(locked_inode)), transaction_(&transaction) {}
 
@@ -73,26 +73,27 @@ class Directory {
   ResourceId get_root_upgrade_resource() const {
     return make_resource(ResourceClass::kListing, inode.directory_root_address);
   }
-  Task<Status> upgrade_shared_root() const;
+  Status upgrade_shared_root() const;
   // Dismisses the nodes that are queued for the root or its upgrade lock. Otherwise each would take
   // a turn of a round trip, only to find its work done.
   void request_retries() const;
   // The transaction's exclusive guards of the root and of its upgrade lock.
   boost::container::small_vector<const LockGuard*, 2> list_root_guards() const;
 
-  Task<Result<DirectoryNode>> read_root(LockMode mode) const;
-  Task<Result<DirectoryNode>> read_child(const DirectoryChild& child, LockMode mode) const;
+  Result<DirectoryNode> read_root(LockMode mode) const;
+  Result<DirectoryNode> read_child(const DirectoryChild& child, LockMode mode) const;
+  // Locks and reads the index pages among `children` together, so that a walk restarts only twice.
+  Status request_indexes(std::span<const DirectoryChild> children) const;
   // The pages from the root to the bucket of `hash`, with the root and indexes locked shared.
-  Task<Result<std::vector<DirectoryNode>>> read_path(uint64_t hash, LockMode bucket_mode) const;
+  Result<std::vector<DirectoryNode>> read_path(uint64_t hash, LockMode bucket_mode) const;
   // `may_update`: see Transaction::expect_update.
-  Task<Result<DirectoryNode>> find_bucket(uint64_t hash, LockMode mode,
-                                          bool may_update = false) const;
+  Result<DirectoryNode> find_bucket(uint64_t hash, LockMode mode, bool may_update = false) const;
 
   // See Transaction::depend_on_name_only. Call it before any page is read.
   void depend_on_name_only(HashedName name) const;
 
   // Pass kExclusive for a name that will be changed.
-  Task<Result<std::optional<EntryTarget>>> find_entry(HashedName name, LockMode mode) const;
+  Result<std::optional<EntryTarget>> find_entry(HashedName name, LockMode mode) const;
 
   // What the root page held when it was last read.
   std::optional<int64_t> get_shared_period_id() const { return shared_period_id_; }
@@ -102,10 +103,9 @@ class Directory {
 
  private:
   // Returns nullopt unless the page is one of this directory with the role that its lock names.
-  Task<Result<std::optional<DirectoryNode>>> try_read_node(ResourceId resource, DirectoryRole role,
-                                                           LockMode mode) const;
-  Task<Result<DirectoryNode>> read_node(ResourceId resource, DirectoryRole role,
-                                        LockMode mode) const;
+  Result<std::optional<DirectoryNode>> try_read_node(ResourceId resource, DirectoryRole role,
+                                                     LockMode mode) const;
+  Result<DirectoryNode> read_node(ResourceId resource, DirectoryRole role, LockMode mode) const;
   bool owns_page(const DirectoryFields& fields) const;
 
   Transaction* transaction_;

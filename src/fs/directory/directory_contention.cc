@@ -82,11 +82,11 @@ std::map<size_t, uint64_t> list_bucket_widths(const DirectoryNode& parent, uint6
 
 // Splits child `index` of `parent`, and its siblings of about the same `width`. Names spread
 // evenly, so those would follow, and each change of an index makes every node read it again.
-Task<Status> split_with_siblings(const Directory& directory, DirectoryNode& parent, size_t index,
-                                 uint64_t width, uint64_t ways, bool splits_siblings) {
+Status split_with_siblings(const Directory& directory, DirectoryNode& parent, size_t index,
+                           uint64_t width, uint64_t ways, bool splits_siblings) {
   Transaction& transaction = directory.get_transaction();
   const auto& session = transaction.get_session<DirectoryContext>();
-  const Children children = CO_TRY(parent.get_children());
+  const Children children = TRY(parent.get_children());
   // A root with few buckets may serve few writers, and split_contended_root serves many.
   auto siblings = list_bucket_widths(
       parent, parent.role == DirectoryRole::kRoot || !splits_siblings ? UINT64_MAX : width / 4 * 3);
@@ -95,52 +95,51 @@ Task<Status> split_with_siblings(const Directory& directory, DirectoryNode& pare
       1, std::min({siblings.size() + 1, kContentionSplitWays, get_max_split_count(session, ways),
                    (kMaxDirectoryChildCount - children.size()) / (ways - 1)}));
   const uint64_t page_count =
-      CO_TRY(transaction.claim_units(ChunkKind::kPages, max_count * (ways - 1)));
+      TRY(transaction.claim_units(ChunkKind::kPages, max_count * (ways - 1)));
   std::map<size_t, uint64_t> part_counts = {{index, ways}};
   for (const size_t sibling : std::views::keys(siblings)) {
     if (part_counts.size() < page_count / (ways - 1)) {
       part_counts[sibling] = ways;
     }
   }
-  CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
-  co_return co_await split_buckets(directory, parent, part_counts);
+  TRY(transaction.acquire_lock(parent.resource, LockMode::kExclusive));
+  return split_buckets(directory, parent, part_counts);
 }
 
 // Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
 // indexes show that, so only the split itself waits in the bucket's queue.
 Task<> split_bucket(DirectoryContext& session, InodeId id, uint64_t hash, uint64_t width,
                     uint64_t ways, bool splits_siblings) {
-  const auto step = [=](const Directory& directory) -> Task<Result<bool>> {
+  const auto step = [=](const Directory& directory) -> Result<bool> {
     std::vector<DirectoryNode> indexes;
-    indexes.push_back(CO_TRY(co_await directory.read_root(LockMode::kShared)));
+    indexes.push_back(TRY(directory.read_root(LockMode::kShared)));
     if (indexes.front().has_children == 0) {
-      co_return true;
+      return true;
     }
     size_t index = 0;
     for (;;) {
-      const Children children = CO_TRY(indexes.back().get_children());
+      const Children children = TRY(indexes.back().get_children());
       index = find_child_index(children, hash);
       const DirectoryChild child = children[index];
       if (get_child_width(indexes.back(), children, index) < width) {
-        co_return true;
+        return true;
       }
       if (!child.is_index) {
         break;
       }
-      indexes.push_back(CO_TRY(co_await directory.read_child(child, LockMode::kShared)));
+      indexes.push_back(TRY(directory.read_child(child, LockMode::kShared)));
       if (!indexes.back().covers_hash(hash) || indexes.size() == kMaxDirectoryDepth) {
-        co_return report_corrupt_page(child.address);
+        return report_corrupt_page(child.address);
       }
     }
-    const bool has_capacity = CO_TRY(
-        co_await ensure_index_capacity(directory, indexes, ways - 1, SplitCause::kContention));
+    const bool has_capacity =
+        TRY(ensure_index_capacity(directory, indexes, ways - 1, SplitCause::kContention));
     if (!has_capacity) {
-      co_return false;
+      return false;
     }
-    CO_TRY(co_await split_with_siblings(directory, indexes.back(), index, width, ways,
-                                        splits_siblings));
+    TRY(split_with_siblings(directory, indexes.back(), index, width, ways, splits_siblings));
     directory.get_transaction().run_after_commit([] { contention_split_count.add(); });
-    co_return true;
+    return true;
   };
   // Without space for the new pages, the bucket stays as it is.
   std::ignore = co_await restructure_directory(session, id, step, ways);
@@ -148,11 +147,10 @@ Task<> split_bucket(DirectoryContext& session, InodeId id, uint64_t hash, uint64
 
 // Divides at most `index_count` new indexes among the wide buckets directly below `root`. While the
 // transaction holds the root exclusively, no node uses a bucket or waits for one.
-Task<Status> split_wide_buckets(const Directory& directory, DirectoryNode& root,
-                                uint64_t index_count) {
+Status split_wide_buckets(const Directory& directory, DirectoryNode& root, uint64_t index_count) {
   std::map<size_t, uint64_t> part_counts;
   uint64_t remaining_count =
-      std::min(index_count, kMaxDirectoryChildCount - CO_TRY(root.get_children()).size());
+      std::min(index_count, kMaxDirectoryChildCount - TRY(root.get_children()).size());
   for (const auto& [index, width] : list_bucket_widths(root, kMinWideBucketWidth)) {
     if (remaining_count > 0) {
       part_counts[index] =
@@ -160,7 +158,7 @@ Task<Status> split_wide_buckets(const Directory& directory, DirectoryNode& root,
       remaining_count -= part_counts[index];
     }
   }
-  co_return co_await split_buckets(directory, root, part_counts, kContentionSplitWays);
+  return split_buckets(directory, root, part_counts, kContentionSplitWays);
 }
 
 Task<> release_after_timeout(LockGuard& guard) {
@@ -181,35 +179,33 @@ Task<> split_contended_root(DirectoryContext& session, InodeId id, LockGuard roo
     return transaction.claim_units(
         ChunkKind::kPages, std::max(max_index_count * kPagesPerIndex, kContentionSplitWays));
   };
-  const auto body = [&](Transaction& transaction) -> Task<Status> {
-    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+  const auto body = [&](Transaction& transaction) -> Status {
+    const Directory directory = TRY(Directory::open(transaction, id));
     if (directory.inode.link_count == 0) {
-      co_return {};
+      return {};
     }
     if (root_guard) {
-      CO_TRY(claim_pages(transaction));
+      TRY(claim_pages(transaction));
       transaction.adopt_guard(directory.get_root_resource(), std::move(root_guard));
     }
-    DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+    DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
     if (root.has_children != 0 &&
         (max_index_count < 2 || list_bucket_widths(root, kMinWideBucketWidth).empty())) {
-      co_return {};
+      return {};
     }
-    const uint64_t index_count = CO_TRY(claim_pages(transaction)) / kPagesPerIndex;
+    const uint64_t index_count = TRY(claim_pages(transaction)) / kPagesPerIndex;
     if (root.has_children != 0 && index_count < 2) {
-      co_return {};
+      return {};
     }
-    CO_TRY(co_await directory.upgrade_shared_root());
+    TRY(directory.upgrade_shared_root());
     transaction.run_after_commit([] { contention_split_count.add(); });
     if (index_count < 2) {
-      co_return co_await split_node(transaction, root, root, kContentionSplitWays,
-                                    SplitCause::kContention);
+      return split_node(transaction, root, root, kContentionSplitWays, SplitCause::kContention);
     }
     transaction.run_after_commit([] { two_level_split_count.add(); });
-    co_return co_await (root.has_children != 0
-                            ? split_wide_buckets(directory, root, index_count)
-                            : split_node(transaction, root, root, index_count,
-                                         SplitCause::kContention, kContentionSplitWays));
+    return (root.has_children != 0 ? split_wide_buckets(directory, root, index_count)
+                                   : split_node(transaction, root, root, index_count,
+                                                SplitCause::kContention, kContentionSplitWays));
   };
   TaskScope timer;
   timer.spawn(release_after_timeout(root_guard));

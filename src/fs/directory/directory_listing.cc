@@ -63,11 +63,11 @@ class Scan {
     spool_ = {};
     file_numbers_.clear();
     Inode inode;
-    const DirectoryNode root = CO_TRY(co_await run_transaction(
-        session, [&](Transaction& transaction) -> Task<Result<DirectoryNode>> {
-          const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_));
+    const DirectoryNode root = CO_TRY(
+        co_await run_transaction(session, [&](Transaction& transaction) -> Result<DirectoryNode> {
+          const Directory directory = TRY(Directory::open(transaction, directory_));
           inode = directory.inode;
-          co_return co_await directory.read_root(LockMode::kShared);
+          return directory.read_root(LockMode::kShared);
         }));
     if (inode.link_count == 0) {
       co_return make_error(ENOENT);

@@ -14,13 +14,13 @@ using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
 
 // Extends the subtree `child` over the adjacent range of the empty bucket `removed`.
-Task<Status> absorb_range(const Directory& directory, const DirectoryNode& root,
-                          DirectoryChild child, const DirectoryNode& removed) {
+Status absorb_range(const Directory& directory, const DirectoryNode& root, DirectoryChild child,
+                    const DirectoryNode& removed) {
   for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
-    DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
+    DirectoryNode node = TRY(directory.read_child(child, LockMode::kExclusive));
     const bool is_after_removed = node.first_hash > removed.last_hash;
     if (node.has_children != 0) {
-      Children children = CO_TRY(node.get_children());
+      Children children = TRY(node.get_children());
       child = is_after_removed ? children.front() : children.back();
       children.front().first_hash = std::min(node.first_hash, removed.first_hash);
       node.items = encode_children(children);
@@ -32,33 +32,31 @@ Task<Status> absorb_range(const Directory& directory, const DirectoryNode& root,
     }
     node.first_hash = std::min(node.first_hash, removed.first_hash);
     node.last_hash = std::max(node.last_hash, removed.last_hash);
-    node.store(directory.get_transaction());
+    node.store_page(directory.get_transaction());
     if (node.has_children == 0) {
-      co_return {};
+      return {};
     }
   }
-  co_return report_corrupt_page(child.address);
+  return report_corrupt_page(child.address);
 }
 
 // Removes the level of path[level], which has only `child` left.
-Task<Status> collapse_index(const Directory& directory, Path& path, size_t level,
-                            DirectoryChild child) {
+Status collapse_index(const Directory& directory, Path& path, size_t level, DirectoryChild child) {
   Transaction& transaction = directory.get_transaction();
   DirectoryNode& index = path[level];
   if (level > 0) {
     DirectoryNode& parent = path[level - 1];
-    CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
-    Children siblings = CO_TRY(parent.get_children());
+    TRY(transaction.acquire_lock(parent.resource, LockMode::kExclusive));
+    Children siblings = TRY(parent.get_children());
     siblings[find_child_index(siblings, index.first_hash)] = child;
     parent.items = encode_children(siblings);
-    parent.store(transaction);
+    parent.store_page(transaction);
     transaction.free_page(index.resource, index.get_address(), ChunkKind::kPages);
-    co_return {};
+    return {};
   }
   // Renames in a directory of one page do not take the listing lock, so no scan may span this.
-  CO_TRY(
-      co_await transaction.lock(get_listing_resource(directory.inode.id), LockMode::kSharedWrite));
-  DirectoryNode node = CO_TRY(co_await directory.read_child(child, LockMode::kExclusive));
+  TRY(transaction.acquire_lock(get_listing_resource(directory.inode.id), LockMode::kSharedWrite));
+  DirectoryNode node = TRY(directory.read_child(child, LockMode::kExclusive));
   if (index.is_shared() && node.has_children == 0) {
     ChangeSummary changes{index.change_time_ns};
     changes.add_changes(node.get_changes());
@@ -66,62 +64,61 @@ Task<Status> collapse_index(const Directory& directory, Path& path, size_t level
   }
   index.has_children = node.has_children;
   index.items = std::move(node.items);
-  index.store(transaction);
+  index.store_page(transaction);
   transaction.free_page(node.resource, node.get_address(), ChunkKind::kPages);
-  co_return {};
+  return {};
 }
 
 // Returns false if the bucket at the end of `path` is the root or is not empty.
-Task<Result<bool>> merge_bucket(const Directory& directory, Path& path) {
+Result<bool> merge_bucket(const Directory& directory, Path& path) {
   const DirectoryNode& bucket = path.back();
   if (path.size() == 1 || !bucket.items.empty()) {
-    co_return false;
+    return false;
   }
   Transaction& transaction = directory.get_transaction();
   if (path.front().is_shared()) {  // No scan for the sum of the buckets' changes may span a merge.
-    CO_TRY(co_await transaction.lock(directory.get_root_upgrade_resource(), LockMode::kShared));
+    TRY(transaction.acquire_lock(directory.get_root_upgrade_resource(), LockMode::kShared));
   }
   const size_t parent_level = path.size() - 2;
   DirectoryNode& parent = path[parent_level];
-  CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
-  CO_TRY(co_await transaction.lock(bucket.resource, LockMode::kExclusive));
-  Children children = CO_TRY(parent.get_children());
+  TRY(transaction.acquire_lock(parent.resource, LockMode::kExclusive));
+  TRY(transaction.acquire_lock(bucket.resource, LockMode::kExclusive));
+  Children children = TRY(parent.get_children());
   if (children.size() < 2) {
-    co_return report_corrupt_page(parent.get_address());
+    return report_corrupt_page(parent.get_address());
   }
   const size_t index = find_child_index(children, bucket.first_hash);
   children.erase(children.begin() + static_cast<ptrdiff_t>(index));
   children.front().first_hash = parent.first_hash;
-  CO_TRY(
-      co_await absorb_range(directory, path.front(), children[index == 0 ? 0 : index - 1], bucket));
+  TRY(absorb_range(directory, path.front(), children[index == 0 ? 0 : index - 1], bucket));
   transaction.free_page(bucket.resource, bucket.get_address(), ChunkKind::kPages);
   if (children.size() == 1) {
-    CO_TRY(co_await collapse_index(directory, path, parent_level, children.front()));
+    TRY(collapse_index(directory, path, parent_level, children.front()));
   } else {
     parent.items = encode_children(children);
-    parent.store(transaction);
+    parent.store_page(transaction);
   }
   transaction.run_after_commit([] { merge_count.add(); });
-  co_return true;
+  return true;
 }
 
 Task<Status> merge_empty_buckets(DirectoryContext& session, InodeId id, uint64_t hash,
                                  int64_t max_change_time_ns = INT64_MAX, bool merges_run = true) {
-  return restructure_directory(session, id, [=](const Directory& directory) -> Task<Result<bool>> {
+  return restructure_directory(session, id, [=](const Directory& directory) -> Result<bool> {
     // A listing's merges take seconds. They end if other nodes have begun to write meanwhile.
     if (max_change_time_ns != INT64_MAX) {
-      const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+      const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
       const auto limit_ns = get_mergeable_change_time_ns(directory.get_session(), root);
       if (!limit_ns || *limit_ns < max_change_time_ns) {
-        co_return true;
+        return true;
       }
     }
-    Path path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
+    Path path = TRY(directory.read_path(hash, LockMode::kShared));
     if (path.back().contention_time_ns > max_change_time_ns) {
-      co_return true;
+      return true;
     }
-    const bool has_merged = CO_TRY(co_await merge_bucket(directory, path));
-    co_return !has_merged || !merges_run;
+    const bool has_merged = TRY(merge_bucket(directory, path));
+    return !has_merged || !merges_run;
   });
 }
 
@@ -159,16 +156,16 @@ void schedule_bucket_merge(DirectoryContext& session, InodeId id, uint64_t hash,
   }
 }
 
-Task<Status> require_empty_directory(const Directory& directory) {
-  const Path path = CO_TRY(co_await directory.read_path(0, LockMode::kShared));
+Status require_empty_directory(const Directory& directory) {
+  const Path path = TRY(directory.read_path(0, LockMode::kShared));
   if (!path.back().items.empty()) {
-    co_return make_error(ENOTEMPTY);
+    return make_error(ENOTEMPTY);
   }
   if (path.size() == 1) {
-    co_return {};
+    return {};
   }
   Transaction& transaction = directory.get_transaction();
-  co_return transaction.restart_after(
+  return transaction.restart_after(
       [&session = transaction.get_session<DirectoryContext>(), id = directory.inode.id] {
         return merge_empty_buckets(session, id, 0);
       });

@@ -13,6 +13,6 @@ void schedule_bucket_merge(DirectoryContext& session, InodeId id, uint64_t hash,
 
 // Fails with ENOTEMPTY unless the directory, whose inode is locked exclusively, has no entry. On
 // success it consists of its root page alone.
-Task<Status> require_empty_directory(const Directory& directory);
+Status require_empty_directory(const Directory& directory);
 
 }  // namespace tandemfs

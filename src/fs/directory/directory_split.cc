@@ -67,22 +67,21 @@ class NewPages {
   NewPages(Transaction& transaction, SplitCause cause) : transaction_(transaction), cause_(cause) {}
 
   // Requests all locks at once, with those of `resources`, and then waits for them in lock order.
-  Task<Status> allocate_and_lock(uint64_t index_count, uint64_t bucket_count,
-                                 std::vector<ResourceId> resources = {}) {
+  Status allocate_and_lock(uint64_t index_count, uint64_t bucket_count,
+                           std::vector<ResourceId> resources = {}) {
     for (uint64_t index = 0; index < index_count + bucket_count; ++index) {
       const bool is_index = index < index_count;
-      const uint64_t address = CO_TRY(transaction_.allocate_unit(ChunkKind::kPages));
+      const uint64_t address = TRY(transaction_.allocate_unit(ChunkKind::kPages));
       resources.push_back(get_child_resource({.address = address, .is_index = is_index}));
       (is_index ? indexes_ : buckets_).push_back(resources.back());
     }
-    std::ranges::sort(resources);
+    Status status;
     for (const ResourceId resource : resources) {
-      transaction_.get_session().locks->prefetch(resource, LockMode::kExclusive);
+      if (!transaction_.acquire_lock(resource, LockMode::kExclusive)) {
+        status = make_error(kRestart);
+      }
     }
-    for (const ResourceId resource : resources) {
-      CO_TRY(co_await transaction_.lock(resource, LockMode::kExclusive));
-    }
-    co_return {};
+    return status;
   }
 
   // Stores the parts of `node`. The first page of its kind is `reused_page`, unless that is 0.
@@ -111,7 +110,7 @@ class NewPages {
   }
 
   void store_page(const DirectoryNode& page) {
-    page.store(transaction_);
+    page.store_page(transaction_);
     if (cause_ == SplitCause::kContention) {  // Other nodes are waiting for it.
       transaction_.return_after_commit(page.resource);
     }
@@ -130,34 +129,36 @@ size_t count_children(const DirectoryNode& node) {
 
 // Whether the subtree `child`, `depth` levels below the root, stays within the limit one level
 // lower.
-Task<Result<bool>> can_move_down(const Directory& directory, DirectoryChild child, size_t depth) {
+Result<bool> can_move_down(const Directory& directory, DirectoryChild child, size_t depth) {
   if (depth + 1 >= kMaxDirectoryDepth) {
-    co_return false;
+    return false;
   }
   if (child.is_index) {
-    const DirectoryNode index = CO_TRY(co_await directory.read_child(child, LockMode::kShared));
-    const Children children = CO_TRY(index.get_children());
+    const DirectoryNode index = TRY(directory.read_child(child, LockMode::kShared));
+    const Children children = TRY(index.get_children());
+    TRY(directory.request_indexes(children));
     for (const DirectoryChild& descendant : children) {
-      const bool can_move = CO_TRY(co_await can_move_down(directory, descendant, depth + 1));
+      const bool can_move = TRY(can_move_down(directory, descendant, depth + 1));
       if (!can_move) {
-        co_return false;
+        return false;
       }
     }
   }
-  co_return true;
+  return true;
 }
 
 // Makes room in `node`, `depth` levels below the root, by moving its children into `part_count` new
 // indexes. Merges leave narrow levels behind, so a subtree can already be at the depth limit. Then
 // only the longest run of other children moves, into one index.
-Task<Status> add_level(const Directory& directory, DirectoryNode& node, size_t depth,
-                       uint64_t part_count, SplitCause cause) {
+Status add_level(const Directory& directory, DirectoryNode& node, size_t depth, uint64_t part_count,
+                 SplitCause cause) {
   Transaction& transaction = directory.get_transaction();
-  Children children = CO_TRY(node.get_children());
+  Children children = TRY(node.get_children());
+  TRY(directory.request_indexes(children));
   auto first = children.begin();
   auto end = first;
   for (auto run_start = first, child = first; child != children.end(); ++child) {
-    const bool can_move = CO_TRY(co_await can_move_down(directory, *child, depth + 1));
+    const bool can_move = TRY(can_move_down(directory, *child, depth + 1));
     if (!can_move) {
       run_start = child + 1;
     } else if (child + 1 - run_start > end - first) {
@@ -166,62 +167,61 @@ Task<Status> add_level(const Directory& directory, DirectoryNode& node, size_t d
     }
   }
   if (end - first == std::ssize(children)) {
-    co_return co_await split_node(transaction, node, node, part_count, cause);
+    return split_node(transaction, node, node, part_count, cause);
   }
   if (end - first < 2) {
-    co_return make_error(ENOSPC);
+    return make_error(ENOSPC);
   }
-  CO_TRY(co_await transaction.lock(node.resource, LockMode::kExclusive));
-  CO_TRY(transaction.claim_units(ChunkKind::kPages, 1));
+  TRY(transaction.acquire_lock(node.resource, LockMode::kExclusive));
+  TRY(transaction.claim_units(ChunkKind::kPages, 1));
   NewPages pages(transaction, cause);
-  CO_TRY(co_await pages.allocate_and_lock(1, 0));
+  TRY(pages.allocate_and_lock(1, 0));
   DirectoryNode run = node;
   run.items = encode_children({first, end});
   run.last_hash = end == children.end() ? node.last_hash : end->first_hash - 1;
-  *first = CO_TRY(pages.store_parts(run, 0, 1, 0)).front();
+  *first = TRY(pages.store_parts(run, 0, 1, 0)).front();
   children.erase(first + 1, end);
   node.items = encode_children(children);
   pages.store_page(node);
   transaction.run_after_commit([] { partial_level_count.add(); });
-  co_return {};
+  return {};
 }
 
 }  // namespace
 
-Task<Status> split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode& node,
-                        uint64_t part_count, SplitCause cause, uint64_t buckets_per_part) {
+Status split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode& node,
+                  uint64_t part_count, SplitCause cause, uint64_t buckets_per_part) {
   CHECK(part_count <= Ledger::kMaxPageRunCount);
   const bool adds_level = &node == &parent;
   const bool is_index = node.has_children != 0;
-  CO_TRY(co_await transaction.lock(parent.resource, LockMode::kExclusive));
-  CO_TRY(co_await transaction.lock(node.resource, LockMode::kExclusive));
+  TRY(transaction.acquire_lock(parent.resource, LockMode::kExclusive));
+  TRY(transaction.acquire_lock(node.resource, LockMode::kExclusive));
   const uint64_t new_part_count = adds_level ? part_count : part_count - 1;
-  CO_TRY(transaction.claim_units(ChunkKind::kPages, new_part_count));
+  TRY(transaction.claim_units(ChunkKind::kPages, new_part_count));
   const uint64_t index_count = is_index || buckets_per_part != 0 ? new_part_count : 0;
   NewPages pages(transaction, cause);
-  CO_TRY(co_await pages.allocate_and_lock(
-      index_count, new_part_count - index_count + part_count * buckets_per_part));
+  TRY(pages.allocate_and_lock(index_count,
+                              new_part_count - index_count + part_count * buckets_per_part));
   Children children =
-      CO_TRY(pages.store_parts(node, adds_level ? 0 : node.resource, part_count, buckets_per_part));
+      TRY(pages.store_parts(node, adds_level ? 0 : node.resource, part_count, buckets_per_part));
   transaction.run_after_commit([=] { (is_index ? index_split_count : split_count).add(); });
   if (adds_level) {
     parent.has_children = 1;
   } else {
-    Children siblings = CO_TRY(parent.get_children());
+    Children siblings = TRY(parent.get_children());
     const auto index = static_cast<ptrdiff_t>(find_child_index(siblings, node.first_hash));
     siblings.insert(siblings.begin() + index + 1, children.begin() + 1, children.end());
     children = std::move(siblings);
   }
   parent.items = encode_children(children);
   pages.store_page(parent);
-  co_return {};
+  return {};
 }
 
-Task<Status> split_buckets(const Directory& directory, DirectoryNode& parent,
-                           const std::map<size_t, uint64_t>& part_counts,
-                           uint64_t buckets_per_part) {
+Status split_buckets(const Directory& directory, DirectoryNode& parent,
+                     const std::map<size_t, uint64_t>& part_counts, uint64_t buckets_per_part) {
   Transaction& transaction = directory.get_transaction();
-  const Children old_children = CO_TRY(parent.get_children());
+  const Children old_children = TRY(parent.get_children());
   std::vector<ResourceId> buckets;
   uint64_t total_count = 0;
   for (const auto& [index, part_count] : part_counts) {
@@ -229,30 +229,28 @@ Task<Status> split_buckets(const Directory& directory, DirectoryNode& parent,
     total_count += part_count;
   }
   NewPages pages(transaction, SplitCause::kContention);
-  CO_TRY(co_await pages.allocate_and_lock(
+  TRY(pages.allocate_and_lock(
       buckets_per_part != 0 ? total_count : 0,
       total_count * std::max<uint64_t>(buckets_per_part, 1) - buckets.size(), buckets));
   Children children;
   for (size_t index = 0; index < old_children.size(); ++index) {
     Children parts = {old_children[index]};
     if (const auto found = part_counts.find(index); found != part_counts.end()) {
-      const DirectoryNode bucket =
-          CO_TRY(co_await directory.read_child(parts.front(), LockMode::kExclusive));
-      parts = CO_TRY(pages.store_parts(bucket, bucket.resource, found->second, buckets_per_part));
+      const DirectoryNode bucket = TRY(directory.read_child(parts.front(), LockMode::kExclusive));
+      parts = TRY(pages.store_parts(bucket, bucket.resource, found->second, buckets_per_part));
     }
     children.insert(children.end(), parts.begin(), parts.end());
   }
   parent.items = encode_children(children);
   pages.store_page(parent);
   transaction.run_after_commit([count = buckets.size()] { split_count.add(count); });
-  co_return {};
+  return {};
 }
 
 // Every writer of a shared directory holds the root's lock, so a change of the root stalls them
 // all. The pages directly below it therefore become indexes, which add a level when they are full.
-Task<Result<bool>> ensure_index_capacity(const Directory& directory,
-                                         std::span<DirectoryNode> indexes, size_t child_count,
-                                         SplitCause cause) {
+Result<bool> ensure_index_capacity(const Directory& directory, std::span<DirectoryNode> indexes,
+                                   size_t child_count, SplitCause cause) {
   size_t end = indexes.size();
   while (end > 0 && count_children(indexes[end - 1]) + child_count > kMaxDirectoryChildCount) {
     --end;
@@ -262,29 +260,29 @@ Task<Result<bool>> ensure_index_capacity(const Directory& directory,
   const bool is_shared = root.is_shared();
   Transaction& transaction = directory.get_transaction();
   if (is_shared && end == 1 && indexes.size() > 1 && indexes.size() < kMaxSharedIndexDepth) {
-    CO_TRY(co_await add_level(directory, indexes[1], 1, kAddedLevelWays, cause));
+    TRY(add_level(directory, indexes[1], 1, kAddedLevelWays, cause));
     transaction.run_after_commit([] { added_level_count.add(); });
-    co_return false;
+    return false;
   }
   if (is_shared && end <= 1) {
-    CO_TRY(co_await directory.upgrade_shared_root());
+    TRY(directory.upgrade_shared_root());
   }
   if (end == 0) {
-    CO_TRY(co_await add_level(directory, root, 0, 2, cause));
-    co_return false;
+    TRY(add_level(directory, root, 0, 2, cause));
+    return false;
   }
   if (end < indexes.size()) {
-    CO_TRY(co_await split_node(transaction, indexes[end - 1], indexes[end], 2, cause));
-    co_return false;
+    TRY(split_node(transaction, indexes[end - 1], indexes[end], 2, cause));
+    return false;
   }
-  const Children children = CO_TRY(root.get_children());
+  const Children children = TRY(root.get_children());
   if (is_shared && children.size() >= 4 &&
       std::ranges::none_of(children, [](const DirectoryChild& child) { return child.is_index; })) {
-    CO_TRY(co_await split_node(transaction, root, root,
-                               std::min(children.size(), kContentionSplitWays) / 2, cause));
-    co_return false;
+    TRY(split_node(transaction, root, root, std::min(children.size(), kContentionSplitWays) / 2,
+                   cause));
+    return false;
   }
-  co_return true;
+  return true;
 }
 
 }  // namespace tandemfs

@@ -15,19 +15,17 @@ enum class SplitCause : uint8_t { kCapacity, kContention };
 // Divides `node` among new pages and its own, and adds those to `parent`, which has room. If `node`
 // is `parent`, its content moves one level down instead. With `buckets_per_part`, the parts of a
 // root's entries are index pages with that many buckets each.
-Task<Status> split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode& node,
-                        uint64_t part_count, SplitCause cause, uint64_t buckets_per_part = 0);
+Status split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode& node,
+                  uint64_t part_count, SplitCause cause, uint64_t buckets_per_part = 0);
 
 // Splits several contended buckets below `parent`, which is held exclusively and has room for their
 // parts. `part_counts` is by child index. The transaction has claimed the pages.
-Task<Status> split_buckets(const Directory& directory, DirectoryNode& parent,
-                           const std::map<size_t, uint64_t>& part_counts,
-                           uint64_t buckets_per_part = 0);
+Status split_buckets(const Directory& directory, DirectoryNode& parent,
+                     const std::map<size_t, uint64_t>& part_counts, uint64_t buckets_per_part = 0);
 
 // Returns true if the last of `indexes`, which start at the root, can take `child_count` more
 // children. Otherwise it splits one of them.
-Task<Result<bool>> ensure_index_capacity(const Directory& directory,
-                                         std::span<DirectoryNode> indexes, size_t child_count,
-                                         SplitCause cause);
+Result<bool> ensure_index_capacity(const Directory& directory, std::span<DirectoryNode> indexes,
+                                   size_t child_count, SplitCause cause);
 
 }  // namespace tandemfs

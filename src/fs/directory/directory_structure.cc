@@ -6,13 +6,13 @@ namespace tandemfs {
 
 Task<Status> restructure_directory(DirectoryContext& session, InodeId id, RestructuringStep step,
                                    uint64_t page_count) {
-  const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
-    CO_TRY(transaction.claim_units(ChunkKind::kPages, page_count));
-    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+  const auto body = [&](Transaction& transaction) -> Result<bool> {
+    TRY(transaction.claim_units(ChunkKind::kPages, page_count));
+    const Directory directory = TRY(Directory::open(transaction, id));
     if (directory.inode.link_count == 0) {
-      co_return true;
+      return true;
     }
-    co_return co_await step(directory);
+    return step(directory);
   };
   Result<bool> is_done = false;
   while (is_done && !*is_done) {
@@ -28,32 +28,32 @@ Task<Status> split_full_bucket(DirectoryContext& session, InodeId id, uint64_t h
                                size_t name_bytes) {
   const size_t entry_bytes = DirectoryEntry().get_encoded_bytes() + name_bytes;
   bool was_root_full = false;
-  const auto step = [&](const Directory& directory) -> Task<Result<bool>> {
+  const auto step = [&](const Directory& directory) -> Result<bool> {
     Transaction& transaction = directory.get_transaction();
     // If another split came first, leave the root's queue without waiting for any other page.
     if (std::exchange(was_root_full, false)) {
-      const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+      const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
       if (root.has_children != 0) {
-        co_return false;
+        return false;
       }
     }
-    std::vector<DirectoryNode> path = CO_TRY(co_await directory.read_path(hash, LockMode::kShared));
+    std::vector<DirectoryNode> path = TRY(directory.read_path(hash, LockMode::kShared));
     DirectoryNode& bucket = path.back();
     if (bucket.items.size() + entry_bytes <= DirectoryPage::kCapacity) {
-      co_return true;
+      return true;
     }
     const auto indexes = std::span(path).first(path.size() - 1);
     was_root_full = indexes.empty();
     if (!indexes.empty()) {
       const bool has_capacity =
-          CO_TRY(co_await ensure_index_capacity(directory, indexes, 1, SplitCause::kCapacity));
+          TRY(ensure_index_capacity(directory, indexes, 1, SplitCause::kCapacity));
       if (!has_capacity) {
-        co_return false;
+        return false;
       }
     }
-    CO_TRY(co_await split_node(transaction, indexes.empty() ? bucket : indexes.back(), bucket, 2,
-                               SplitCause::kCapacity));
-    co_return true;
+    TRY(split_node(transaction, indexes.empty() ? bucket : indexes.back(), bucket, 2,
+                   SplitCause::kCapacity));
+    return true;
   };
   co_return co_await restructure_directory(session, id, step);
 }

@@ -7,7 +7,7 @@
 
 namespace tandemfs {
 
-using RestructuringStep = std::function<Task<Result<bool>>(const Directory&)>;
+using RestructuringStep = std::function<Result<bool>(const Directory&)>;
 
 // Runs transactions on the directory until `step` returns true, or the directory has been removed.
 // Each first claims `page_count` pages, because a wait for them would release its locks.

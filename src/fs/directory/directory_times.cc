@@ -71,7 +71,7 @@ bool is_written_by_several_nodes(const DirectoryContext& session, const Director
   return root.migration_count > 0 || has_other_last_writer(session, root);
 }
 
-Task<Status> prepare_directory_change(const Directory& directory) {
+Status prepare_directory_change(const Directory& directory) {
   Transaction& transaction = directory.get_transaction();
   DirectoryContext& session = directory.get_session();
   const ResourceId resource = directory.get_root_resource();
@@ -79,40 +79,40 @@ Task<Status> prepare_directory_change(const Directory& directory) {
     if (!transaction.counts_subdirectories) {
       transaction.allow_retry(resource);
     }
-    return transaction.lock(resource, LockMode::kExclusive);
+    return transaction.acquire_lock(resource, LockMode::kExclusive);
   };
   // A period may have started during the wait for the upgrade lock, whatever the hint says.
   if (!session.hints.is_shared(directory.inode.directory_root_address) &&
       transaction.find_guard(directory.get_root_upgrade_resource()) == nullptr &&
       session.locks->get_cached_mode(resource) != LockMode::kShared) {
-    CO_TRY(co_await lock_unless_period_starts());
+    TRY(lock_unless_period_starts());
   }
-  const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+  const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
   if (!root.is_shared()) {
     if (root.has_children != 0 && root.contention_count >= kContentionStep) {
-      co_return co_await directory.upgrade_shared_root();
+      return directory.upgrade_shared_root();
     }
-    co_return co_await lock_unless_period_starts();
+    return lock_unless_period_starts();
   }
   // The period has started while this node was queued, and others still are.
   if (std::ranges::any_of(directory.list_root_guards(), &LockGuard::is_revoked) &&
       !transaction.counts_subdirectories) {
     yielded_root_count.add();
     directory.request_retries();
-    co_return transaction.restart_after(return_success);
+    return transaction.restart_after(return_success);
   }
-  co_return {};
+  return {};
 }
 
-Task<Status> record_directory_change(const Directory& directory, int subdirectory_count_change) {
+Status record_directory_change(const Directory& directory, int subdirectory_count_change) {
   Transaction& transaction = directory.get_transaction();
   DirectoryContext& session = directory.get_session();
   const bool changes_count = subdirectory_count_change != 0 && directory.has_subdirectory_count();
   if (directory.get_shared_period_id() && !changes_count) {
-    co_return {};
+    return {};
   }
   transaction.counts_subdirectories |= changes_count;
-  DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kExclusive));
+  DirectoryNode root = TRY(directory.read_root(LockMode::kExclusive));
   if (!root.is_shared()) {
     root.modification_time_ns = root.change_time_ns =
         compute_next_time_ns(directory.inode, root.change_time_ns);
@@ -126,38 +126,38 @@ Task<Status> record_directory_change(const Directory& directory, int subdirector
     root.subdirectory_count += subdirectory_count_change;
     if (root.subdirectory_count > kMaxSharedSubdirectoryCount && root.is_shared() &&
         has_other_last_writer(session, root)) {
-      CO_TRY(co_await require_feature(session, kFeatureUncountedSubdirectories));
+      require_feature(transaction, kFeatureUncountedSubdirectories);
       root.subdirectory_count = kUnknownSubdirectoryCount;
     }
   }
   record_writer(session, root);
-  root.store(transaction);
-  co_return {};
+  root.store_page(transaction);
+  return {};
 }
 
-Task<Status> set_directory_modification_time(const Directory& directory, int64_t time_ns) {
+Status set_directory_modification_time(const Directory& directory, int64_t time_ns) {
   Transaction& transaction = directory.get_transaction();
-  DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kExclusive));
+  DirectoryNode root = TRY(directory.read_root(LockMode::kExclusive));
   if (root.is_shared()) {
-    const CollectedChanges changes = CO_TRY(co_await collect_shared_changes(directory, root));
+    const CollectedChanges changes = TRY(collect_shared_changes(directory, root));
     end_shared_period(transaction, root, changes.summary);
   }
   root.change_time_ns = directory.inode.change_time_ns;
   root.modification_time_ns = time_ns;
-  root.store(transaction);
-  co_return {};
+  root.store_page(transaction);
+  return {};
 }
 
-Task<Status> update_change_time(Transaction& transaction, Inode& inode, bool may_reset) {
+Status update_change_time(Transaction& transaction, Inode& inode, bool may_reset) {
   if (!inode.id.is_directory) {
     inode.change_time_ns = get_wall_time_ns();
-    co_return {};
+    return {};
   }
   const Directory directory(transaction, inode);
-  const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+  const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
   int64_t root_time_ns = root.change_time_ns;
   if (root.is_shared()) {
-    const CollectedChanges changes = CO_TRY(co_await collect_shared_changes(directory, root));
+    const CollectedChanges changes = TRY(collect_shared_changes(directory, root));
     root_time_ns = compute_period_time_ns(changes.summary);
   }
   inode.change_time_ns = compute_next_time_ns(inode, root_time_ns);
@@ -165,13 +165,13 @@ Task<Status> update_change_time(Transaction& transaction, Inode& inode, bool may
       may_reset && inode.change_time_ns - now_ns > kMinResetLeadNs) {
     inode.change_time_ns = now_ns;
   }
-  co_return {};
+  return {};
 }
 
-Task<Result<Attributes>> get_directory_attributes(const Directory& directory) {
-  DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+Result<Attributes> get_directory_attributes(const Directory& directory) {
+  DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
   if (root.is_shared()) {
-    const int64_t time_ns = CO_TRY(co_await read_shared_time(directory, root));
+    const int64_t time_ns = TRY(read_shared_time(directory, root));
     root.modification_time_ns = root.change_time_ns = time_ns;
   }
   Attributes attributes = directory.inode.get_attributes();
@@ -181,12 +181,12 @@ Task<Result<Attributes>> get_directory_attributes(const Directory& directory) {
   }
   if (root.has_children != 0) {
     attributes.is_large_directory = std::ranges::any_of(
-        CO_TRY(root.get_children()), [](const DirectoryChild& child) { return child.is_index; });
+        TRY(root.get_children()), [](const DirectoryChild& child) { return child.is_index; });
   }
   attributes.size = attributes.allocated_bytes = kBlockBytes;
   attributes.modification_time_ns = root.modification_time_ns;
   attributes.change_time_ns = std::max(attributes.change_time_ns, root.change_time_ns);
-  co_return attributes;
+  return attributes;
 }
 
 }  // namespace tandemfs

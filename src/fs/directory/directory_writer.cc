@@ -14,13 +14,13 @@ constexpr uint16_t kMaxDeferredReturnContention = 3 * kContentionStep;
 
 }  // namespace
 
-Task<Status> set_directory_entry(const Directory& directory, HashedName name,
-                                 std::optional<EntryTarget> target, EntryChangeKind kind) {
+Status set_directory_entry(const Directory& directory, HashedName name,
+                           std::optional<EntryTarget> target, EntryChangeKind kind) {
   Transaction& transaction = directory.get_transaction();
   DirectoryContext& session = directory.get_session();
   const uint64_t hash = name.hash;
-  DirectoryNode bucket = CO_TRY(co_await directory.find_bucket(hash, LockMode::kExclusive));
-  const EntryPosition position = CO_TRY(bucket.find_position(name));
+  DirectoryNode bucket = TRY(directory.find_bucket(hash, LockMode::kExclusive));
+  const EntryPosition position = TRY(bucket.find_position(name));
   auto next = bucket.items.begin() + static_cast<ptrdiff_t>(position.offset);
   if (position.entry) {
     next = bucket.items.erase(next,
@@ -33,7 +33,7 @@ Task<Status> set_directory_entry(const Directory& directory, HashedName name,
   }
   const InodeId id = directory.inode.id;
   if (bucket.items.size() > DirectoryPage::kCapacity) {
-    co_return transaction.restart_after([&session, id, hash, name_bytes = name.text.size()] {
+    return transaction.restart_after([&session, id, hash, name_bytes = name.text.size()] {
       return split_full_bucket(session, id, hash, name_bytes);
     });
   }
@@ -44,7 +44,7 @@ Task<Status> set_directory_entry(const Directory& directory, HashedName name,
   if (!schedule_contention_split(directory, bucket, hash, kind,
                                  /*is_overwrite=*/position.entry && target) &&
       kind != EntryChangeKind::kCreation) {
-    const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+    const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
     const bool is_shared = root.is_shared();
     if (is_shared || is_written_by_several_nodes(session, root)) {
       transaction.return_after_commit(
@@ -58,9 +58,9 @@ Task<Status> set_directory_entry(const Directory& directory, HashedName name,
           [&session, id, hash] { schedule_bucket_merge(session, id, hash); });
     }
   }
-  bucket.store(transaction);
+  bucket.store_page(transaction);
   transaction.record_name_change({id.number, hash});
-  co_return {};
+  return {};
 }
 
 }  // namespace tandemfs

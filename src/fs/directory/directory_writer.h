@@ -5,7 +5,7 @@
 namespace tandemfs {
 
 // Adds or replaces the entry, or removes it if `target` is nullopt.
-Task<Status> set_directory_entry(const Directory& directory, HashedName name,
-                                 std::optional<EntryTarget> target, EntryChangeKind kind);
+Status set_directory_entry(const Directory& directory, HashedName name,
+                           std::optional<EntryTarget> target, EntryChangeKind kind);
 
 }  // namespace tandemfs

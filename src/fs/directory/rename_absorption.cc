@@ -32,15 +32,14 @@ std::string OverwrittenName::prepare_wait(LockClient& locks, ResourceId bucket) 
   return encode_key(directory_, name_);
 }
 
-Task<Status> announce_overwrite(const Directory& directory, HashedName name) {
+Status announce_overwrite(const Directory& directory, HashedName name) {
   Transaction& transaction = directory.get_transaction();
-  const DirectoryNode bucket =
-      CO_TRY(co_await directory.find_bucket(name.hash, LockMode::kExclusive));
+  const DirectoryNode bucket = TRY(directory.find_bucket(name.hash, LockMode::kExclusive));
   transaction.run_after_commit(
       [&transaction, resource = bucket.resource, key = encode_key(directory.inode.id, name)] {
         transaction.get_guard(resource).record_overwrite(key);
       });
-  co_return {};
+  return {};
 }
 
 }  // namespace tandemfs

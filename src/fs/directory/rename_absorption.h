@@ -31,6 +31,6 @@ class OverwrittenName final : public AbsorbableName {
 };
 
 // Lets the transaction, which replaces the file `name` with another, absorb the waiting renames.
-Task<Status> announce_overwrite(const Directory& directory, HashedName name);
+Status announce_overwrite(const Directory& directory, HashedName name);
 
 }  // namespace tandemfs

@@ -25,10 +25,8 @@ int64_t get_count_offset_ns(const ChangeSummary& summary) {
 }
 
 // Also waits until the offset for the change count no longer puts the time in the future.
-Task<CollectedChanges> query_changes(const Directory& directory, int64_t period_id) {
-  LockClient& locks = *directory.get_session().locks;
-  const CollectedChanges changes =
-      co_await locks.collect_changes(directory.get_root_resource(), period_id);
+Task<Result<CollectedChanges>> run_query(LockClient& locks, ResourceId root, int64_t period_id) {
+  const CollectedChanges changes = co_await locks.collect_changes(root, period_id);
   const int64_t delay_ns = std::min(compute_period_time_ns(changes.summary) - get_wall_time_ns(),
                                     get_count_offset_ns(changes.summary));
   if (delay_ns > 0) {
@@ -37,31 +35,45 @@ Task<CollectedChanges> query_changes(const Directory& directory, int64_t period_
   co_return changes;
 }
 
-using PeriodStep = std::function<Task<Status>(const Directory&, DirectoryNode& root)>;
+// Returns the result of a query that has started under the transaction's current guard of the root.
+Result<CollectedChanges> query_changes(const Directory& directory, int64_t period_id) {
+  Transaction& transaction = directory.get_transaction();
+  const ResourceId root = directory.get_root_resource();
+  auto& changes = transaction.get_state<std::optional<CollectedChanges>>(
+      {root, static_cast<uint64_t>(period_id),
+       static_cast<uint64_t>(transaction.get_guard(root).get_mode())});
+  if (changes) {
+    return *changes;
+  }
+  return transaction.restart_for_result(changes,
+                                        run_query(*directory.get_session().locks, root, period_id));
+}
+
+using PeriodStep = std::function<Status(const Directory&, DirectoryNode& root)>;
 
 // Runs `step` in a transaction that holds the root in `mode`. Returns false instead if the period
 // has ended.
 Task<Result<bool>> run_in_period(DirectoryContext& session, InodeId id, int64_t period_id,
                                  LockMode mode, PeriodStep step) {
-  co_return co_await run_transaction(session, [&](Transaction& transaction) -> Task<Result<bool>> {
-    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+  co_return co_await run_transaction(session, [&](Transaction& transaction) -> Result<bool> {
+    const Directory directory = TRY(Directory::open(transaction, id));
     if (directory.inode.link_count == 0) {
-      co_return false;
+      return false;
     }
-    DirectoryNode root = CO_TRY(co_await directory.read_root(mode));
+    DirectoryNode root = TRY(directory.read_root(mode));
     if (!root.is_shared() || root.change_time_ns != period_id) {
-      co_return false;
+      return false;
     }
-    CO_TRY(co_await step(directory, root));
-    co_return true;
+    TRY(step(directory, root));
+    return true;
   });
 }
 
 // Without this task, which ends with its node, a later stat ends the period.
 Task<> end_period_when_idle(DirectoryContext& session, InodeId id, int64_t period_id) {
-  const auto read_time = [](const Directory& directory, DirectoryNode& root) -> Task<Status> {
-    CO_TRY(co_await read_shared_time(directory, root));
-    co_return {};
+  const auto read_time = [](const Directory& directory, DirectoryNode& root) -> Status {
+    TRY(read_shared_time(directory, root));
+    return {};
   };
   for (Result<bool> is_running = true; is_running.value_or(false);) {
     co_await sleep_for(kIdleTimeout);
@@ -104,28 +116,27 @@ Task<Status> recover_period(DirectoryContext& session, InodeId id, ResourceId up
   Inode inode;
   DirectoryNode initial_root;
   CollectedChanges initial_changes;
-  const auto read_initial_state = [&](const Directory& directory,
-                                      DirectoryNode& root) -> Task<Status> {
+  const auto read_initial_state = [&](const Directory& directory, DirectoryNode& root) -> Status {
     inode = directory.inode;
     initial_root = root;
-    initial_changes = co_await query_changes(directory, period_id);
-    co_return {};
+    initial_changes = TRY(query_changes(directory, period_id));
+    return {};
   };
   CO_TRY(co_await run_in_period(session, id, period_id, LockMode::kShared, read_initial_state));
   if (initial_changes.gap_id == 0) {
     co_return {};
   }
   const ChangeSummary scanned_summary = co_await sum_bucket_changes(session, inode, initial_root);
-  const auto replace_period = [&](const Directory& directory, DirectoryNode& root) -> Task<Status> {
-    CollectedChanges changes = co_await query_changes(directory, period_id);
+  const auto replace_period = [&](const Directory& directory, DirectoryNode& root) -> Status {
+    CollectedChanges changes = TRY(query_changes(directory, period_id));
     if (changes.gap_id == initial_changes.gap_id) {
       changes.summary.change_count -= initial_changes.summary.change_count;
       changes.summary.add_changes(scanned_summary);
       end_shared_period(directory.get_transaction(), root, changes.summary);
       start_shared_period(directory, root);
-      root.store(directory.get_transaction());
+      root.store_page(directory.get_transaction());
     }
-    co_return {};
+    return {};
   };
   CO_TRY(co_await run_in_period(session, id, period_id, LockMode::kExclusive, replace_period));
   co_return {};
@@ -179,39 +190,39 @@ void record_shared_change(const Directory& directory, int64_t period_id, Directo
   });
 }
 
-Task<Result<CollectedChanges>> collect_shared_changes(const Directory& directory,
-                                                      const DirectoryNode& root) {
+Result<CollectedChanges> collect_shared_changes(const Directory& directory,
+                                                const DirectoryNode& root) {
   const int64_t period_id = root.change_time_ns;
-  const CollectedChanges changes = co_await query_changes(directory, period_id);
+  const CollectedChanges changes = TRY(query_changes(directory, period_id));
   if (changes.gap_id == 0) {
-    co_return changes;
+    return changes;
   }
   Transaction& transaction = directory.get_transaction();
-  co_return transaction.restart_after(
+  return transaction.restart_after(
       std::bind_front(recover_period, std::ref(transaction.get_session<DirectoryContext>()),
                       directory.inode.id, directory.get_root_upgrade_resource(), period_id));
 }
 
-Task<Result<int64_t>> read_shared_time(const Directory& directory, DirectoryNode root) {
+Result<int64_t> read_shared_time(const Directory& directory, DirectoryNode root) {
   Transaction& transaction = directory.get_transaction();
   // Only a query that starts under kExclusive returns the final summary.
   const bool is_exclusive = transaction.get_guard(root.resource).get_mode() == LockMode::kExclusive;
-  const CollectedChanges changes = CO_TRY(co_await collect_shared_changes(directory, root));
+  const CollectedChanges changes = TRY(collect_shared_changes(directory, root));
   const bool is_idle = Duration(changes.idle_ns) >= kIdleTimeout;
   if (is_idle || changes.summary.change_count >= kMaxChangeCount) {
     if (!is_exclusive) {
-      CO_TRY(co_await directory.upgrade_shared_root());
-      co_return make_error(kRestart);
+      TRY(directory.upgrade_shared_root());
+      return make_error(kRestart);
     }
     end_shared_period(transaction, root, changes.summary);
     if (!is_idle) {
       start_shared_period(directory, root);
     }
-    root.store(transaction);
+    root.store_page(transaction);
   }
   // Also if another node has ended the period meanwhile: all of its pollers may be queued.
   directory.request_retries();
-  co_return compute_period_time_ns(changes.summary);
+  return compute_period_time_ns(changes.summary);
 }
 
 }  // namespace tandemfs

@@ -35,11 +35,11 @@ void end_shared_period(Transaction& transaction, DirectoryNode& root, const Chan
 void record_shared_change(const Directory& directory, int64_t period_id, DirectoryNode& bucket);
 
 // Returns the changes of the period of `root`, without a gap.
-Task<Result<CollectedChanges>> collect_shared_changes(const Directory& directory,
-                                                      const DirectoryNode& root);
+Result<CollectedChanges> collect_shared_changes(const Directory& directory,
+                                                const DirectoryNode& root);
 
 // Returns the mtime and ctime of the directory, whose `root` is shared. Ends the period if it is
 // idle.
-Task<Result<int64_t>> read_shared_time(const Directory& directory, DirectoryNode root);
+Result<int64_t> read_shared_time(const Directory& directory, DirectoryNode root);
 
 }  // namespace tandemfs

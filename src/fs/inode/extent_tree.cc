@@ -27,14 +27,14 @@ size_t find_child(const Entries& entries, uint64_t file_block) {
   return std::max<size_t>(next - entries.begin(), 1) - 1;
 }
 
-Task<Result<Entries>> read_node(Transaction& transaction, const Inode& inode, uint64_t address,
-                                uint64_t depth) {
-  auto node = CO_TRY(co_await transaction.read_page<ExtentNodePage>(inode.get_resource(), address));
+Result<Entries> read_node(Transaction& transaction, const Inode& inode, uint64_t address,
+                          uint64_t depth) {
+  auto node = TRY(transaction.read_page<ExtentNodePage>(inode.get_resource(), address));
   if (node.inode_address != inode.get_address() || node.depth != depth || node.items.empty() ||
       !are_valid_extents(transaction.get_session().superblock, node.items, depth)) {
-    co_return report_corrupt_page(address);
+    return report_corrupt_page(address);
   }
-  co_return std::move(node.items);
+  return std::move(node.items);
 }
 
 void write_node(Transaction& transaction, const Inode& inode, uint64_t address, uint64_t depth,
@@ -60,23 +60,22 @@ void free_node(Transaction& transaction, Inode& inode, uint64_t address) {
   inode.unreported_node_count -= inode.unreported_node_count > 0 ? 1 : 0;
 }
 
-Task<Status> collect_extents(Transaction& transaction, const Inode& inode, const Entries& entries,
-                             uint64_t depth, uint64_t first_block, uint64_t end_block,
-                             size_t max_count, Entries& output) {
+Status collect_extents(Transaction& transaction, const Inode& inode, const Entries& entries,
+                       uint64_t depth, uint64_t first_block, uint64_t end_block, size_t max_count,
+                       Entries& output) {
   for (size_t index = find_child(entries, first_block);
        index < entries.size() && entries[index].file_block < end_block && output.size() < max_count;
        ++index) {
     const Extent& entry = entries[index];
     if (depth > 0) {
-      const Entries children =
-          CO_TRY(co_await read_node(transaction, inode, entry.address, depth - 1));
-      CO_TRY(co_await collect_extents(transaction, inode, children, depth - 1, first_block,
-                                      end_block, max_count, output));
+      const Entries children = TRY(read_node(transaction, inode, entry.address, depth - 1));
+      TRY(collect_extents(transaction, inode, children, depth - 1, first_block, end_block,
+                          max_count, output));
     } else if (entry.get_end_block() > first_block) {
       output.push_back(entry);
     }
   }
-  co_return {};
+  return {};
 }
 
 // Joins the entry at `index` to its predecessor if it continues that.
@@ -117,24 +116,23 @@ struct LeafEdit {
 };
 
 // May leave `entries` empty or above its capacity. Returns whether `entries` changed.
-Task<Result<bool>> edit_subtree(Transaction& transaction, Inode& inode, Entries& entries,
-                                uint64_t depth, const LeafEdit& edit) {
+Result<bool> edit_subtree(Transaction& transaction, Inode& inode, Entries& entries, uint64_t depth,
+                          const LeafEdit& edit) {
   if (depth == 0) {
     edit.apply(entries);
-    co_return true;
+    return true;
   }
   const auto entry = entries.begin() + static_cast<ptrdiff_t>(find_child(entries, edit.file_block));
   const uint64_t address = entry->address;
-  Entries children = CO_TRY(co_await read_node(transaction, inode, address, depth - 1));
-  const bool has_child_changed =
-      CO_TRY(co_await edit_subtree(transaction, inode, children, depth - 1, edit));
+  Entries children = TRY(read_node(transaction, inode, address, depth - 1));
+  const bool has_child_changed = TRY(edit_subtree(transaction, inode, children, depth - 1, edit));
   if (!has_child_changed) {
-    co_return false;
+    return false;
   }
   if (children.empty()) {
     free_node(transaction, inode, address);
     entries.erase(entry);
-    co_return true;
+    return true;
   }
   // With a lower key, an extent inserted into the previous subtree could extend past that key.
   bool has_changed =
@@ -149,28 +147,28 @@ Task<Result<bool>> edit_subtree(Transaction& transaction, Inode& inode, Entries&
         is_append ? children.size() - 1 : count_fitting_entries(children, byte_count / 2);
     const auto middle = children.begin() + static_cast<ptrdiff_t>(kept_count);
     const Extent pointer =
-        CO_TRY(create_node(transaction, inode, depth - 1, {middle, children.end()}));
+        TRY(create_node(transaction, inode, depth - 1, {middle, children.end()}));
     children.erase(middle, children.end());
     entries.insert(entry + 1, pointer);
     has_changed = true;
   }
   write_node(transaction, inode, address, depth - 1, std::move(children));
-  co_return has_changed;
+  return has_changed;
 }
 
-Task<Status> edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
-  CO_TRY(co_await edit_subtree(transaction, inode, inode.items, inode.extent_depth, edit));
+Status edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
+  TRY(edit_subtree(transaction, inode, inode.items, inode.extent_depth, edit));
   const size_t spare_bytes =
       std::ranges::any_of(inode.items, &Extent::is_unwritten) ? edit.spare_bytes : 0;
   if (inode.items.empty()) {
     inode.extent_depth = 0;
   } else if (sum_entry_bytes(inode.items) + spare_bytes > InodePage::kCapacityBytes) {
     root_growth_count.add();
-    const Extent pointer = CO_TRY(create_node(transaction, inode, inode.extent_depth, inode.items));
+    const Extent pointer = TRY(create_node(transaction, inode, inode.extent_depth, inode.items));
     inode.items = {pointer};
     ++inode.extent_depth;
   }
-  co_return {};
+  return {};
 }
 
 // Returns the longest start of `extent` that one entry can hold, and leaves the rest.
@@ -185,18 +183,17 @@ Extent take_first_entry(Extent& extent) {
 }
 
 // Makes `file_block` the start of an entry, if it is written.
-Task<Status> divide_written_extent(Transaction& transaction, Inode& inode, uint64_t file_block) {
-  const Entries extents =
-      CO_TRY(co_await find_extents(transaction, inode, file_block, file_block + 1));
+Status divide_written_extent(Transaction& transaction, Inode& inode, uint64_t file_block) {
+  const Entries extents = TRY(find_extents(transaction, inode, file_block, file_block + 1));
   if (extents.empty() || extents[0].is_unwritten() || extents[0].file_block == file_block) {
-    co_return {};
+    return {};
   }
   const auto divide = [&](Entries& leaf) {
     const auto entry = leaf.begin() + static_cast<ptrdiff_t>(find_child(leaf, file_block));
     *entry = clip_extent(extents[0], file_block, UINT64_MAX);
     leaf.insert(entry, clip_extent(extents[0], 0, file_block));
   };
-  co_return co_await edit_tree(transaction, inode, {file_block, divide});
+  return edit_tree(transaction, inode, {file_block, divide});
 }
 
 // An extent that a transaction frees in ascending parts, or in descending checksum groups, takes
@@ -215,15 +212,15 @@ void free_blocks(Transaction& transaction, const Extent& part) {
   transaction.free_run(freed);
 }
 
-Task<Result<bool>> free_subtree(Transaction& transaction, Inode& inode, Entries& entries,
-                                uint64_t depth, uint64_t first_block) {
+Result<bool> free_subtree(Transaction& transaction, Inode& inode, Entries& entries, uint64_t depth,
+                          uint64_t first_block) {
   while (!entries.empty()) {
     Extent& last = entries.back();
     if (depth == 0 && last.get_end_block() <= first_block) {
       break;
     }
     if (transaction.ledger_changes.freed.size() >= kMaxFreedExtentCount) {
-      co_return false;
+      return false;
     }
     if (depth == 0) {
       const Extent freed = clip_extent(last, first_block, UINT64_MAX);
@@ -234,101 +231,99 @@ Task<Result<bool>> free_subtree(Transaction& transaction, Inode& inode, Entries&
         break;
       }
     } else {
-      Entries children = CO_TRY(co_await read_node(transaction, inode, last.address, depth - 1));
-      const bool is_done =
-          CO_TRY(co_await free_subtree(transaction, inode, children, depth - 1, first_block));
+      Entries children = TRY(read_node(transaction, inode, last.address, depth - 1));
+      const bool is_done = TRY(free_subtree(transaction, inode, children, depth - 1, first_block));
       if (!children.empty()) {
         write_node(transaction, inode, last.address, depth - 1, std::move(children));
-        co_return is_done;
+        return is_done;
       }
       free_node(transaction, inode, last.address);
     }
     entries.pop_back();
   }
-  co_return true;
+  return true;
 }
 
 }  // namespace
 
-Task<Result<Entries>> find_extents(Transaction& transaction, const Inode& inode,
-                                   uint64_t first_block, uint64_t end_block, size_t max_count) {
+Result<Entries> find_extents(Transaction& transaction, const Inode& inode, uint64_t first_block,
+                             uint64_t end_block, size_t max_count) {
   Entries extents;
-  CO_TRY(co_await collect_extents(transaction, inode, inode.items, inode.extent_depth, first_block,
-                                  end_block, max_count, extents));
-  co_return extents;
+  TRY(collect_extents(transaction, inode, inode.items, inode.extent_depth, first_block, end_block,
+                      max_count, extents));
+  return extents;
 }
 
-Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent) {
+Status insert_extent(Transaction& transaction, Inode& inode, Extent extent) {
   inode.block_count += extent.block_count;
   while (extent.block_count > 0) {
     const Extent entry = take_first_entry(extent);
     const auto insert = [&](Entries& leaf) { insert_into_leaf(leaf, entry); };
-    CO_TRY(co_await edit_tree(transaction, inode, {entry.file_block, insert, kSpareBytes}));
+    TRY(edit_tree(transaction, inode, {entry.file_block, insert, kSpareBytes}));
   }
-  co_return {};
+  return {};
 }
 
-Task<Status> update_extent(Transaction& transaction, Inode& inode, Extent extent) {
+Status update_extent(Transaction& transaction, Inode& inode, Extent extent) {
   while (extent.block_count > 0) {
     const Extent entry = take_first_entry(extent);
     const auto replace = [&](Entries& leaf) {
       remove_from_leaf(leaf, entry);
       insert_into_leaf(leaf, entry);
     };
-    CO_TRY(co_await edit_tree(transaction, inode, {entry.file_block, replace}));
+    TRY(edit_tree(transaction, inode, {entry.file_block, replace}));
   }
-  co_return {};
+  return {};
 }
 
-Task<Result<uint64_t>> mark_range_unwritten(Transaction& transaction, Inode& inode,
-                                            uint64_t first_block, uint64_t end_block) {
+Result<uint64_t> mark_range_unwritten(Transaction& transaction, Inode& inode, uint64_t first_block,
+                                      uint64_t end_block) {
   if (first_block == end_block) {
-    co_return end_block;
+    return end_block;
   }
-  CO_TRY(co_await divide_written_extent(transaction, inode, end_block));
-  const Entries extents = CO_TRY(
-      co_await find_extents(transaction, inode, first_block, end_block, kMaxFreedExtentCount));
+  TRY(divide_written_extent(transaction, inode, end_block));
+  const Entries extents =
+      TRY(find_extents(transaction, inode, first_block, end_block, kMaxFreedExtentCount));
   for (const Extent& extent : extents) {
     if (!extent.is_unwritten()) {
       Extent part = clip_extent(extent, first_block, end_block);
       part.flags |= kExtentFlagUnwritten;
       part.checksums.clear();
-      CO_TRY(co_await update_extent(transaction, inode, std::move(part)));
+      TRY(update_extent(transaction, inode, std::move(part)));
     }
   }
-  co_return extents.size() < kMaxFreedExtentCount
-      ? end_block
-      : std::min(end_block, extents.back().get_end_block());
+  return extents.size() < kMaxFreedExtentCount
+             ? end_block
+             : std::min(end_block, extents.back().get_end_block());
 }
 
-Task<Result<uint64_t>> free_extent_range(Transaction& transaction, Inode& inode,
-                                         uint64_t first_block, uint64_t end_block) {
+Result<uint64_t> free_extent_range(Transaction& transaction, Inode& inode, uint64_t first_block,
+                                   uint64_t end_block) {
   while (first_block < end_block) {
-    const Entries extents =
-        CO_TRY(co_await find_extents(transaction, inode, first_block, end_block, 1));
+    const Entries extents = TRY(find_extents(transaction, inode, first_block, end_block, 1));
     if (extents.empty()) {
       break;
     }
     if (transaction.ledger_changes.freed.size() >= kMaxFreedExtentCount) {
-      co_return first_block;
+      return first_block;
     }
     const Extent part = clip_extent(extents.front(), first_block, end_block);
     const auto remove = [&](Entries& leaf) { remove_from_leaf(leaf, part); };
-    CO_TRY(co_await edit_tree(transaction, inode, {part.file_block, remove}));
+    TRY(edit_tree(transaction, inode, {part.file_block, remove}));
     free_blocks(transaction, part);
     inode.block_count -= part.block_count;
     first_block = part.get_end_block();
   }
-  co_return end_block;
+  return end_block;
 }
 
-Task<Result<bool>> free_extents(Transaction& transaction, Inode& inode, uint64_t first_block) {
-  const bool is_done = CO_TRY(
-      co_await free_subtree(transaction, inode, inode.items, inode.extent_depth, first_block));
+Result<bool> free_extents(Transaction& transaction, Inode& inode, uint64_t first_block) {
+  const bool is_done =
+      TRY(free_subtree(transaction, inode, inode.items, inode.extent_depth, first_block));
   if (inode.items.empty()) {
     inode.extent_depth = 0;
   }
-  co_return is_done;
+  return is_done;
 }
 
 }  // namespace tandemfs

@@ -13,31 +13,31 @@ inline constexpr size_t kExtentsPerSearch = 256;
 
 // Returns, in order, the extents that overlap the file blocks [first_block, end_block), or the
 // first `max_count` of them.
-Task<Result<std::vector<Extent>>> find_extents(Transaction& transaction, const Inode& inode,
-                                               uint64_t first_block, uint64_t end_block,
-                                               size_t max_count = SIZE_MAX);
+Result<std::vector<Extent>> find_extents(Transaction& transaction, const Inode& inode,
+                                         uint64_t first_block, uint64_t end_block,
+                                         size_t max_count = SIZE_MAX);
 
 // These two divide `extent` into entries that lie within the checksum groups.
 
 // Maps blocks that are not mapped yet.
-Task<Status> insert_extent(Transaction& transaction, Inode& inode, Extent extent);
+Status insert_extent(Transaction& transaction, Inode& inode, Extent extent);
 // Sets the flags and checksums of blocks that one entry maps. New checksums for a written,
 // checksummed extent allocate no node.
-Task<Status> update_extent(Transaction& transaction, Inode& inode, Extent extent);
+Status update_extent(Transaction& transaction, Inode& inode, Extent extent);
 
 // Makes the mapped blocks from `first_block` towards `end_block` unwritten, as many as one
 // transaction may. Returns the block that it has reached. Only the first transaction for a range
 // may allocate a node, because it divides the extents at both ends.
-Task<Result<uint64_t>> mark_range_unwritten(Transaction& transaction, Inode& inode,
-                                            uint64_t first_block, uint64_t end_block);
+Result<uint64_t> mark_range_unwritten(Transaction& transaction, Inode& inode, uint64_t first_block,
+                                      uint64_t end_block);
 
 // Frees blocks from `first_block` towards `end_block`, as many as one transaction may. Returns the
 // block that it has reached. Dividing an extent may allocate a node.
-Task<Result<uint64_t>> free_extent_range(Transaction& transaction, Inode& inode,
-                                         uint64_t first_block, uint64_t end_block);
+Result<uint64_t> free_extent_range(Transaction& transaction, Inode& inode, uint64_t first_block,
+                                   uint64_t end_block);
 
 // Frees blocks from the end of the file down to `first_block`, as many as one transaction may.
 // Returns whether none is left. Never allocates.
-Task<Result<bool>> free_extents(Transaction& transaction, Inode& inode, uint64_t first_block);
+Result<bool> free_extents(Transaction& transaction, Inode& inode, uint64_t first_block);
 
 }  // namespace tandemfs

@@ -44,7 +44,7 @@ void remove_link(Transaction& transaction, Inode& inode) {
     transaction.ledger_changes.added_orphan = {inode.get_address(), inode.generation,
                                                inode.id.is_directory};
   }
-  inode.store(transaction);
+  inode.store_page(transaction);
 }
 
 Status require_regular_file(const Inode& inode) {

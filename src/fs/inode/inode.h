@@ -18,7 +18,7 @@ struct Inode : InodePage {
 
   // For a directory, omits what is stored in its root page.
   Attributes get_attributes() const;
-  void store(Transaction& transaction) const {
+  void store_page(Transaction& transaction) const {
     transaction.write_image(get_resource(), get_address(), encode());
   }
 };

@@ -5,10 +5,10 @@
 namespace tandemfs {
 
 // Fails with ESTALE if the inode has been freed.
-Task<Result<Inode>> load_inode(Transaction& transaction, InodeId id, LockMode mode);
+Result<Inode> load_inode(Transaction& transaction, InodeId id, LockMode mode);
 
 // Loads the inode that a directory entry or parent link, held under its lock, points to.
-Task<Result<Inode>> load_linked_inode(Transaction& transaction, uint64_t address, bool is_directory,
-                                      LockMode mode);
+Result<Inode> load_linked_inode(Transaction& transaction, uint64_t address, bool is_directory,
+                                LockMode mode);
 
 }  // namespace tandemfs

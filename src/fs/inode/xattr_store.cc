@@ -10,18 +10,17 @@ struct XattrChain {
   Bytes content;
 };
 
-Task<Result<XattrChain>> read_chain(Transaction& transaction, const Inode& inode) {
+Result<XattrChain> read_chain(Transaction& transaction, const Inode& inode) {
   XattrChain chain;
   for (uint64_t address = inode.xattr_address; address != 0;) {
-    const auto page =
-        CO_TRY(co_await transaction.read_page<XattrPage>(inode.get_resource(), address));
+    const auto page = TRY(transaction.read_page<XattrPage>(inode.get_resource(), address));
     if (page.inode_address != inode.get_address() || chain.addresses.size() == kMaxXattrPageCount) {
-      co_return report_corrupt_page(address);
+      return report_corrupt_page(address);
     }
     chain.addresses.push_back(std::exchange(address, page.next_address));
     append_bytes(chain.content, page.items);
   }
-  co_return chain;
+  return chain;
 }
 
 Acl find_acl(const Xattrs& xattrs, std::string_view name) {
@@ -31,13 +30,13 @@ Acl find_acl(const Xattrs& xattrs, std::string_view name) {
 
 }  // namespace
 
-Task<Result<Xattrs>> load_xattrs(Transaction& transaction, const Inode& inode) {
-  const XattrChain chain = CO_TRY(co_await read_chain(transaction, inode));
+Result<Xattrs> load_xattrs(Transaction& transaction, const Inode& inode) {
+  const XattrChain chain = TRY(read_chain(transaction, inode));
   auto xattrs = decode_xattrs(chain.content);
   if (!xattrs) {
-    co_return report_corrupt_page(inode.xattr_address);
+    return report_corrupt_page(inode.xattr_address);
   }
-  co_return std::move(*xattrs);
+  return std::move(*xattrs);
 }
 
 void extract_acls(Inode& inode, const Xattrs& xattrs) {
@@ -45,15 +44,15 @@ void extract_acls(Inode& inode, const Xattrs& xattrs) {
   inode.default_acl = find_acl(xattrs, kDefaultAclName);
 }
 
-Task<Status> store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs) {
+Status store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs) {
   const Bytes content = encode_xattrs(xattrs);
   if (content.size() > kMaxXattrBytes) {
-    co_return make_error(ENOSPC);
+    return make_error(ENOSPC);
   }
   if (!content.empty()) {
-    CO_TRY(co_await require_feature(transaction.get_session(), kFeatureXattrs));
+    require_feature(transaction, kFeatureXattrs);
   }
-  XattrChain chain = CO_TRY(co_await read_chain(transaction, inode));
+  XattrChain chain = TRY(read_chain(transaction, inode));
   std::vector<uint64_t>& addresses = chain.addresses;
   const size_t page_count = divide_rounding_up(content.size(), XattrPage::kCapacity);
   for (; addresses.size() > page_count; addresses.pop_back()) {
@@ -61,7 +60,7 @@ Task<Status> store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs)
     --inode.block_count;
   }
   while (addresses.size() < page_count) {
-    const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kPages));
+    const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kPages));
     addresses.push_back(address);
     ++inode.block_count;
   }
@@ -75,7 +74,7 @@ Task<Status> store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs)
   inode.xattr_address = addresses.front();
   inode.set_flag(kInodeFlagHasAcl, has_acl(xattrs));
   extract_acls(inode, xattrs);
-  co_return {};
+  return {};
 }
 
 }  // namespace tandemfs

@@ -7,13 +7,13 @@
 
 namespace tandemfs {
 
-Task<Result<Xattrs>> load_xattrs(Transaction& transaction, const Inode& inode);
+Result<Xattrs> load_xattrs(Transaction& transaction, const Inode& inode);
 
 // Sets Inode::access_acl and Inode::default_acl from the inode's `xattrs`.
 void extract_acls(Inode& inode, const Xattrs& xattrs);
 
 // Replaces all attributes, and leaves storing the inode to the caller. Fails with ENOSPC above
 // kMaxXattrBytes. Allocates only if the attributes grow.
-Task<Status> store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs);
+Status store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs);
 
 }  // namespace tandemfs

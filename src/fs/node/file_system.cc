@@ -44,6 +44,28 @@ LatencyHistogram read_latency("fs.operation", "read");
 LatencyHistogram write_latency("fs.operation", "write");
 LatencyHistogram sync_latency("fs.operation", "sync");
 
+struct WriterCheck {
+  bool has_passed = false;
+};
+
+Task<Status> run_writer_check(LostFileLocks& lost_locks, Writer writer, WriterCheck& check) {
+  CO_TRY(co_await lost_locks.check_call(writer));
+  check.has_passed = true;
+  co_return {};
+}
+
+// Fails with EIO for a former holder of a lost file lock. It precedes each change, in its session.
+Status check_writer(Transaction& transaction, LostFileLocks& lost_locks, const Writer& writer) {
+  if (!lost_locks.must_check_calls()) {
+    return {};
+  }
+  auto& check = transaction.get_state<WriterCheck>();
+  if (check.has_passed) {
+    return {};
+  }
+  return transaction.restart_holding_locks(run_writer_check(lost_locks, writer, check));
+}
+
 // Each operation is one transaction body, which the supervisor runs exactly once.
 class ClusterFileSystem final : public FileSystem {
  public:
@@ -79,23 +101,22 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<Attributes>> get_inode_fields(InodeId id) override {
-    return supervisor_.run_operation([=](Transaction& transaction) -> Task<Result<Attributes>> {
-      const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-      co_return inode.get_attributes();
+    return supervisor_.run_operation([=](Transaction& transaction) -> Result<Attributes> {
+      const Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
+      return inode.get_attributes();
     });
   }
 
   Task<Result<CachedAttributes>> get_cached_attributes(InodeId id) override {
-    return supervisor_.run_operation(
-        [=](Transaction& transaction) -> Task<Result<CachedAttributes>> {
-          Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-          const Directory directory(transaction, std::move(inode));
-          if (!has_cached_times(directory)) {
-            co_return CachedAttributes{directory.inode.get_attributes()};
-          }
-          Attributes attributes = CO_TRY(co_await get_directory_attributes(directory));
-          co_return CachedAttributes{std::move(attributes), /*is_complete=*/true};
-        });
+    return supervisor_.run_operation([=](Transaction& transaction) -> Result<CachedAttributes> {
+      Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
+      const Directory directory(transaction, std::move(inode));
+      if (!has_cached_times(directory)) {
+        return CachedAttributes{directory.inode.get_attributes()};
+      }
+      Attributes attributes = TRY(get_directory_attributes(directory));
+      return CachedAttributes{std::move(attributes), /*is_complete=*/true};
+    });
   }
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
@@ -205,11 +226,10 @@ class ClusterFileSystem final : public FileSystem {
           data.subspan(total.byte_count, std::min(data.size() - total.byte_count, max_part_bytes));
       const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
       const Result<WriteResult> written = co_await write_latency.measure(
-          change_data(caller, file, [&](Transaction& transaction) -> Task<Result<WriteResult>> {
-            const WriteResult result =
-                CO_TRY(co_await write_inode(transaction, caller, inode, position, part));
+          change_data(caller, file, [&](Transaction& transaction) -> Result<WriteResult> {
+            const WriteResult result = TRY(write_inode(transaction, caller, inode, position, part));
             transaction.written_byte_count = result.byte_count;
-            co_return result;
+            return result;
           }));
       if (!written) {
         co_return total.byte_count > 0 ? total : written;
@@ -231,24 +251,24 @@ class ClusterFileSystem final : public FileSystem {
     }
     const uint64_t end_offset = offset + length;
     for (uint64_t next = offset; action != FALLOC_FL_PUNCH_HOLE && next < end_offset;) {
-      next = CO_TRY(co_await change_data(
-          caller, file, [&](Transaction& transaction) -> Task<Result<uint64_t>> {
+      next = CO_TRY(
+          co_await change_data(caller, file, [&](Transaction& transaction) -> Result<uint64_t> {
             const uint64_t reached =
-                CO_TRY(co_await allocate_inode_range(transaction, caller, inode, next, end_offset,
-                                                     /*keeps_size=*/mode != 0));
+                TRY(allocate_inode_range(transaction, caller, inode, next, end_offset,
+                                         /*keeps_size=*/mode != 0));
             transaction.written_byte_count = action == 0 ? reached - next : 0;
-            co_return reached;
+            return reached;
           }));
     }
     for (uint64_t next = offset; action != 0 && next < end_offset;) {
-      next = CO_TRY(co_await change_data(
-          caller, file, [&](Transaction& transaction) -> Task<Result<uint64_t>> {
+      next = CO_TRY(
+          co_await change_data(caller, file, [&](Transaction& transaction) -> Result<uint64_t> {
             const uint64_t reached =
-                CO_TRY(co_await punch_inode_range(transaction, caller, inode, next, end_offset,
-                                                  /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
-                                                  /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE));
+                TRY(punch_inode_range(transaction, caller, inode, next, end_offset,
+                                      /*keeps_blocks=*/action == FALLOC_FL_ZERO_RANGE,
+                                      /*keeps_size=*/mode != FALLOC_FL_ZERO_RANGE));
             transaction.written_byte_count = reached - next;
-            co_return reached;
+            return reached;
           }));
     }
     co_return {};
@@ -310,26 +330,27 @@ class ClusterFileSystem final : public FileSystem {
  private:
   // Runs an operation that changes no file data.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> run_change(const Credentials& caller, Body body) {
+  Task<BodyResult<Body>> run_change(const Credentials& caller, Body body) {
     return supervisor_.run_operation(
-        [this, &caller, body = std::move(body)](Transaction& transaction) {
+        [this, &caller, body = std::move(body)](Transaction& transaction) -> BodyResult<Body> {
           transaction.report_change_to(caller);
-          return node_.lost_file_locks.guard_change(make_writer(caller), body(transaction));
+          TRY(check_writer(transaction, node_.lost_file_locks, make_writer(caller)));
+          return body(transaction);
         },
         OperationKind::kChange);
   }
 
   // Runs an operation that may change what kernels cache of an inode.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> change_data(const Credentials& caller, OpenFile file,
-                                                        Body body) {
+  Task<BodyResult<Body>> change_data(const Credentials& caller, OpenFile file, Body body) {
     const Writer writer = make_writer(caller, file);
     DataChange change{writer.file};
     auto result = co_await supervisor_.run_operation(
-        [&](Transaction& transaction) {
+        [&](Transaction& transaction) -> BodyResult<Body> {
           transaction.data_change = &change;
           transaction.report_change_to(caller);
-          return node_.lost_file_locks.guard_change(writer, body(transaction));
+          TRY(check_writer(transaction, node_.lost_file_locks, writer));
+          return body(transaction);
         },
         OperationKind::kChange);
     if (result && change.needs_finishing()) {

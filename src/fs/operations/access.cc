@@ -5,10 +5,10 @@
 
 namespace tandemfs {
 
-Task<Status> check_inode_access(Transaction& transaction, const Credentials& caller, InodeId id,
-                                int mask) {
-  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  co_return check_permission(caller, inode, mask);
+Status check_inode_access(Transaction& transaction, const Credentials& caller, InodeId id,
+                          int mask) {
+  const Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
+  return check_permission(caller, inode, mask);
 }
 
 }  // namespace tandemfs

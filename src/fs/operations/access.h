@@ -4,7 +4,7 @@
 
 namespace tandemfs {
 
-Task<Status> check_inode_access(Transaction& transaction, const Credentials& caller, InodeId id,
-                                int mask);
+Status check_inode_access(Transaction& transaction, const Credentials& caller, InodeId id,
+                          int mask);
 
 }  // namespace tandemfs

@@ -62,105 +62,103 @@ InodeFields make_inode_fields(const Credentials& caller, const Inode& parent,
   return fields;
 }
 
-Task<Status> create_root_page(Transaction& transaction, Inode& inode) {
+Status create_root_page(Transaction& transaction, Inode& inode) {
   DirectoryNode root;
   root.resource = make_resource(ResourceClass::kRoot, inode.directory_root_address);
   root.inode_address = inode.get_address();
   root.inode_generation = inode.generation;
   root.modification_time_ns = root.change_time_ns = inode.birth_time_ns;
-  CO_TRY(co_await transaction.lock(root.resource, LockMode::kExclusive));
-  root.store(transaction);
-  co_return {};
+  TRY(transaction.acquire_lock(root.resource, LockMode::kExclusive));
+  root.store_page(transaction);
+  return {};
 }
 
 // Requires that `name` is absent and locked.
-Task<Result<Inode>> insert_new_inode(const Credentials& caller, const Directory& directory,
-                                     HashedName name, const NewInode& request) {
+Result<Inode> insert_new_inode(const Credentials& caller, const Directory& directory,
+                               HashedName name, const NewInode& request) {
   Transaction& transaction = directory.get_transaction();
   InodeFields fields = make_inode_fields(caller, directory.inode, request);
   Xattrs xattrs = inherit_acls(caller, directory.inode, fields.mode);
-  const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kInodes));
+  const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kInodes));
   Inode inode{{fields}, {address / kSectorBytes, fields.generation, S_ISDIR(fields.mode)}};
   inode.creation_admission_hash =
       transaction.get_session().node.membership->get_view_tracker().get_admission_hash();
   if (inode.id.is_directory) {
     inode.parent_address = directory.inode.get_address();
-    inode.directory_root_address = CO_TRY(transaction.allocate_unit(ChunkKind::kPages));
+    inode.directory_root_address = TRY(transaction.allocate_unit(ChunkKind::kPages));
     transaction.get_session().locks->prefetch(
         make_resource(ResourceClass::kRoot, inode.directory_root_address), LockMode::kExclusive);
   }
-  CO_TRY(co_await transaction.lock(inode.get_resource(), LockMode::kExclusive));
+  TRY(transaction.acquire_lock(inode.get_resource(), LockMode::kExclusive));
   if (inode.id.is_directory) {
-    CO_TRY(co_await create_root_page(transaction, inode));
+    TRY(create_root_page(transaction, inode));
   } else if (S_ISLNK(inode.mode)) {
-    CO_TRY(co_await write_file_data(transaction, inode, 0, as_byte_span(request.symlink_target)));
+    TRY(write_file_data(transaction, inode, 0, as_byte_span(request.symlink_target)));
   }
   if (!xattrs.empty()) {
-    CO_TRY(co_await store_xattrs(transaction, inode, std::move(xattrs)));
+    TRY(store_xattrs(transaction, inode, std::move(xattrs)));
   }
-  inode.store(transaction);
-  CO_TRY(co_await set_directory_entry(directory, name, EntryTarget::from_inode(inode),
-                                      EntryChangeKind::kCreation));
-  CO_TRY(co_await record_directory_change(directory, inode.id.is_directory ? 1 : 0));
-  co_return inode;
+  inode.store_page(transaction);
+  TRY(set_directory_entry(directory, name, EntryTarget::from_inode(inode),
+                          EntryChangeKind::kCreation));
+  TRY(record_directory_change(directory, inode.id.is_directory ? 1 : 0));
+  return inode;
 }
 
-Task<Result<Attributes>> open_existing_file(Transaction& transaction, const Credentials& caller,
-                                            const Inode& directory, EntryTarget target,
-                                            int open_flags) {
+Result<Attributes> open_existing_file(Transaction& transaction, const Credentials& caller,
+                                      const Inode& directory, EntryTarget target, int open_flags) {
   if (target.type != S_IFREG >> 12) {
-    co_return make_error(target.is_directory() ? EISDIR : EEXIST);
+    return make_error(target.is_directory() ? EISDIR : EEXIST);
   }
   const bool is_truncating = (open_flags & O_TRUNC) != 0;
-  const Inode inode = CO_TRY(co_await load_entry_target(
+  const Inode inode = TRY(load_entry_target(
       transaction, target, is_truncating ? LockMode::kExclusive : LockMode::kShared));
-  CO_TRY(check_sticky_open_permission(caller, directory, inode));
+  TRY(check_sticky_open_permission(caller, directory, inode));
   const int access_mode = open_flags & O_ACCMODE;
-  CO_TRY(check_permission(
+  TRY(check_permission(
       caller, inode, (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0)));
   transaction.add_reference(inode.id);
   if (is_truncating) {
-    co_return co_await set_inode_attributes(transaction, caller, inode.id, {.size = 0});
+    return set_inode_attributes(transaction, caller, inode.id, {.size = 0});
   }
-  co_return inode.get_attributes();
+  return inode.get_attributes();
 }
 
 }  // namespace
 
-Task<Result<Attributes>> create_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId directory_id, std::string_view name,
-                                      const NewInode& request, std::optional<int> open_flags) {
-  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+Result<Attributes> create_inode(Transaction& transaction, const Credentials& caller,
+                                InodeId directory_id, std::string_view name,
+                                const NewInode& request, std::optional<int> open_flags) {
+  const Directory directory = TRY(open_parent(transaction, caller, directory_id, name));
   const HashedName hashed_name = directory.make_hashed_name(name);
   directory.depend_on_name_only(hashed_name);
   // A wait for an inode would waste this node's turn in the queues for the exclusive locks.
   const bool has_inode = transaction.can_claim_unit(ChunkKind::kInodes);
   if (has_inode) {
-    CO_TRY(co_await prepare_directory_change(directory));
+    TRY(prepare_directory_change(directory));
   }
-  const auto existing = CO_TRY(co_await directory.find_entry(
-      hashed_name, has_inode ? LockMode::kExclusive : LockMode::kShared));
+  const auto existing =
+      TRY(directory.find_entry(hashed_name, has_inode ? LockMode::kExclusive : LockMode::kShared));
   if (existing && open_flags) {
-    co_return co_await open_existing_file(transaction, caller, directory.inode, *existing,
-                                          *open_flags);
+    return open_existing_file(transaction, caller, directory.inode, *existing, *open_flags);
   }
   if (existing) {
-    co_return make_error(EEXIST);
+    return make_error(EEXIST);
   }
-  CO_TRY(check_permission(caller, directory.inode, W_OK | X_OK));
-  CO_TRY(validate_new_inode(caller, request));
+  TRY(check_permission(caller, directory.inode, W_OK | X_OK));
+  TRY(validate_new_inode(caller, request));
   if (!has_inode) {
-    CO_TRY(transaction.claim_units(ChunkKind::kInodes, 1));
-    co_return make_error(kRestart);
+    TRY(transaction.claim_units(ChunkKind::kInodes, 1));
+    return make_error(kRestart);
   }
-  const Inode inode = CO_TRY(co_await insert_new_inode(caller, directory, hashed_name, request));
+  const Inode inode = TRY(insert_new_inode(caller, directory, hashed_name, request));
   transaction.add_reference(inode.id);
   if (inode.id.is_directory) {
-    co_return co_await get_directory_attributes(Directory(transaction, inode));
+    return get_directory_attributes(Directory(transaction, inode));
   }
   transaction.get_session<OperationContext>().rename_predictor.record_creation(directory.inode.id,
                                                                                hashed_name.hash);
-  co_return inode.get_attributes();
+  return inode.get_attributes();
 }
 
 }  // namespace tandemfs

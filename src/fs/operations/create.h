@@ -5,8 +5,8 @@
 namespace tandemfs {
 
 // With `open_flags`, opens an existing regular file instead of failing with EEXIST.
-Task<Result<Attributes>> create_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId directory_id, std::string_view name,
-                                      const NewInode& request, std::optional<int> open_flags);
+Result<Attributes> create_inode(Transaction& transaction, const Credentials& caller,
+                                InodeId directory_id, std::string_view name,
+                                const NewInode& request, std::optional<int> open_flags);
 
 }  // namespace tandemfs

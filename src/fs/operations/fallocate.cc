@@ -14,33 +14,31 @@ namespace {
 // Half of a full reservation, which leaves the other half to concurrent writes.
 constexpr uint64_t kMaxAllocatedBlockCount = 2048;
 
-Task<Result<Inode>> load_file_for_change(Transaction& transaction, const Credentials& caller,
-                                         InodeId id, ByteRange changed_range, uint64_t min_size) {
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
-  CO_TRY(require_regular_file(inode));
-  CO_TRY(require_finished_truncation(transaction, inode));
-  CO_TRY(co_await prepare_data_change(transaction, inode, changed_range,
-                                      std::max(inode.size, min_size)));
+Result<Inode> load_file_for_change(Transaction& transaction, const Credentials& caller, InodeId id,
+                                   ByteRange changed_range, uint64_t min_size) {
+  Inode inode = TRY(load_inode(transaction, id, LockMode::kExclusive));
+  TRY(require_regular_file(inode));
+  TRY(require_finished_truncation(transaction, inode));
+  TRY(prepare_data_change(transaction, inode, changed_range, std::max(inode.size, min_size)));
   if (is_verified_as_whole(inode)) {
-    CO_TRY(co_await convert_legacy_checksum(transaction, inode));
+    TRY(convert_legacy_checksum(transaction, inode));
   }
   inode.mode &= ~get_bits_cleared_by_write(caller, inode);
-  CO_TRY(co_await remove_capabilities(transaction, inode));
-  co_return inode;
+  TRY(remove_capabilities(transaction, inode));
+  return inode;
 }
 
 }  // namespace
 
-Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Credentials& caller,
-                                            InodeId id, uint64_t offset, uint64_t end_offset,
-                                            bool keeps_size) {
-  CO_TRY(co_await require_feature(transaction.get_session(), kFeatureUnwrittenExtents));
-  Inode inode = CO_TRY(co_await load_file_for_change(
-      transaction, caller, id, /*changed_range=*/{0, 0}, keeps_size ? 0 : end_offset));
+Result<uint64_t> allocate_inode_range(Transaction& transaction, const Credentials& caller,
+                                      InodeId id, uint64_t offset, uint64_t end_offset,
+                                      bool keeps_size) {
+  require_feature(transaction, kFeatureUnwrittenExtents);
+  Inode inode = TRY(load_file_for_change(transaction, caller, id, /*changed_range=*/{0, 0},
+                                         keeps_size ? 0 : end_offset));
   const uint64_t end_block = divide_rounding_up(end_offset, kBlockBytes);
   uint64_t block = offset / kBlockBytes;
-  const auto extents =
-      CO_TRY(co_await find_extents(transaction, inode, block, end_block, kExtentsPerSearch));
+  const auto extents = TRY(find_extents(transaction, inode, block, end_block, kExtentsPerSearch));
   for (const Extent& extent : extents) {
     block = extent.file_block <= block ? extent.get_end_block() : block;
   }
@@ -49,7 +47,7 @@ Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Cred
     const uint64_t max_block_count = std::min(
         kMaxAllocatedBlockCount,
         transaction.get_session().superblock.get_max_write_bytes() / (2 * Extent::kHeaderBytes));
-    const uint64_t allocated_count = CO_TRY(co_await preallocate_blocks(
+    const uint64_t allocated_count = TRY(preallocate_blocks(
         transaction, inode, block, std::min(end_block, block + max_block_count)));
     block += allocated_count;
   }
@@ -58,32 +56,31 @@ Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Cred
     inode.size = std::max(inode.size, reached_offset);
   }
   store_changed_data(transaction, inode);
-  co_return reached_offset;
+  return reached_offset;
 }
 
-Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credentials& caller,
-                                         InodeId id, uint64_t offset, uint64_t end_offset,
-                                         bool keeps_blocks, bool keeps_size) {
+Result<uint64_t> punch_inode_range(Transaction& transaction, const Credentials& caller, InodeId id,
+                                   uint64_t offset, uint64_t end_offset, bool keeps_blocks,
+                                   bool keeps_size) {
   const uint64_t min_size = keeps_size ? 0 : end_offset;
-  Inode inode = CO_TRY(
-      co_await load_file_for_change(transaction, caller, id, {offset, end_offset}, min_size));
+  Inode inode = TRY(load_file_for_change(transaction, caller, id, {offset, end_offset}, min_size));
   inode.invalidate_legacy_checksum();
   const uint64_t head_end = std::min(round_up(offset, kBlockBytes), end_offset);
   const uint64_t tail_start = std::max(round_down(end_offset, kBlockBytes), head_end);
   const auto clear_range = keeps_blocks ? mark_range_unwritten : free_extent_range;
-  const uint64_t reached_block = CO_TRY(
-      co_await clear_range(transaction, inode, head_end / kBlockBytes, tail_start / kBlockBytes));
+  const uint64_t reached_block =
+      TRY(clear_range(transaction, inode, head_end / kBlockBytes, tail_start / kBlockBytes));
   if (keeps_blocks || !transaction.ledger_changes.freed.empty()) {
-    co_await end_data_epoch(transaction.get_session(), inode);
+    end_data_epoch(transaction, inode);
   }
   const bool is_done = reached_block == tail_start / kBlockBytes;
-  CO_TRY(co_await zero_block_part(transaction, inode, offset, head_end));
+  TRY(zero_block_part(transaction, inode, offset, head_end));
   if (is_done) {
-    CO_TRY(co_await zero_block_part(transaction, inode, tail_start, end_offset));
+    TRY(zero_block_part(transaction, inode, tail_start, end_offset));
   }
   inode.size = std::max(inode.size, min_size);
   store_changed_data(transaction, inode);
-  co_return is_done ? end_offset : reached_block* kBlockBytes;
+  return is_done ? end_offset : reached_block * kBlockBytes;
 }
 
 }  // namespace tandemfs

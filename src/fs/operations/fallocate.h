@@ -11,12 +11,12 @@ namespace tandemfs {
 
 // Each changes the range from `offset` towards `end_offset`, and returns the offset that it has
 // reached.
-Task<Result<uint64_t>> allocate_inode_range(Transaction& transaction, const Credentials& caller,
-                                            InodeId id, uint64_t offset, uint64_t end_offset,
-                                            bool keeps_size);
+Result<uint64_t> allocate_inode_range(Transaction& transaction, const Credentials& caller,
+                                      InodeId id, uint64_t offset, uint64_t end_offset,
+                                      bool keeps_size);
 // With `keeps_blocks`, the blocks become unwritten instead of free.
-Task<Result<uint64_t>> punch_inode_range(Transaction& transaction, const Credentials& caller,
-                                         InodeId id, uint64_t offset, uint64_t end_offset,
-                                         bool keeps_blocks, bool keeps_size);
+Result<uint64_t> punch_inode_range(Transaction& transaction, const Credentials& caller, InodeId id,
+                                   uint64_t offset, uint64_t end_offset, bool keeps_blocks,
+                                   bool keeps_size);
 
 }  // namespace tandemfs

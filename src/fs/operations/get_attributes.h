@@ -5,8 +5,8 @@
 namespace tandemfs {
 
 // For a directory, adds what is stored in its root page.
-Task<Result<Attributes>> collect_attributes(Transaction& transaction, Inode inode);
+Result<Attributes> collect_attributes(Transaction& transaction, Inode inode);
 
-Task<Result<Attributes>> get_inode_attributes(Transaction& transaction, InodeId id);
+Result<Attributes> get_inode_attributes(Transaction& transaction, InodeId id);
 
 }  // namespace tandemfs

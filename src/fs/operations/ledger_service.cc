@@ -48,24 +48,23 @@ bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) 
 }
 
 // Frees part of an orphan. Returns whether it is gone.
-Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
+Result<bool> free_orphan(Transaction& transaction, InodeId id) {
   const ResourceId resource = get_inode_resource(id);
-  CO_TRY(co_await transaction.lock(resource, LockMode::kExclusive));
-  Inode inode{CO_TRY(co_await transaction.read_page<InodePage>(resource, get_inode_address(id))),
-              id};
+  TRY(transaction.acquire_lock(resource, LockMode::kExclusive));
+  Inode inode{TRY(transaction.read_page<InodePage>(resource, get_inode_address(id))), id};
   if (inode.generation != id.generation || inode.link_count != 0 ||
       !is_valid_inode(transaction.get_session().superblock, inode)) {
-    co_return report_corrupt_page(inode.get_address());
+    return report_corrupt_page(inode.get_address());
   }
   if (id.is_directory) {
     const ResourceId root = make_resource(ResourceClass::kRoot, inode.directory_root_address);
-    CO_TRY(co_await transaction.lock(root, LockMode::kExclusive));
-    CO_TRY(co_await transaction.read_page<DirectoryPage>(root, inode.directory_root_address));
+    TRY(transaction.acquire_lock(root, LockMode::kExclusive));
+    TRY(transaction.read_page<DirectoryPage>(root, inode.directory_root_address));
     transaction.free_page(root, inode.directory_root_address, ChunkKind::kPages);
   }
-  const bool is_empty = CO_TRY(co_await free_extents(transaction, inode, 0));
+  const bool is_empty = TRY(free_extents(transaction, inode, 0));
   if (is_empty) {
-    CO_TRY(co_await store_xattrs(transaction, inode, {}));
+    TRY(store_xattrs(transaction, inode, {}));
     transaction.free_page(resource, inode.get_address(), ChunkKind::kInodes);
     if (transaction.get_session().node.options.optimizations.disables_orphan_batching) {
       transaction.get_guard(resource).return_when_idle();
@@ -74,9 +73,9 @@ Task<Result<bool>> free_orphan(Transaction& transaction, InodeId id) {
     inode.size = inode.data_epoch = inode.data_journal_id = 0;
     inode.flags |= kInodeFlagTruncating;
     inode.change_time_ns = kFreeingChangeTimeNs;
-    inode.store(transaction);
+    inode.store_page(transaction);
   }
-  co_return is_empty;
+  return is_empty;
 }
 
 // The next user of a freed inode then gets its lock without a revocation.
@@ -256,12 +255,11 @@ Task<InodeFields> LedgerService::read_orphan(InodeId id) {
   while (reader != inode_readers_.begin()) {
     co_await reader->wait();
   }
-  const auto body = [id](Transaction& transaction) -> Task<Result<InodeFields>> {
+  const auto body = [id](Transaction& transaction) -> Result<InodeFields> {
     const ResourceId resource = get_inode_resource(id);
-    CO_TRY(co_await transaction.lock(resource, LockMode::kShared));
-    const InodePage inode =
-        CO_TRY(co_await transaction.read_page<InodePage>(resource, get_inode_address(id)));
-    co_return InodeFields(inode);
+    TRY(transaction.acquire_lock(resource, LockMode::kShared));
+    const InodePage inode = TRY(transaction.read_page<InodePage>(resource, get_inode_address(id)));
+    return InodeFields(inode);
   };
   co_return (co_await run_transaction(session_, body, &ledger_)).value_or(InodeFields());
 }
@@ -292,10 +290,10 @@ Task<> LedgerService::wait_as_referenced(Task<T> wait) {
 }
 
 Task<> LedgerService::grow_orphan_table() {
-  const auto body = [](Transaction& transaction) -> Task<Status> {
-    const uint64_t address = CO_TRY(transaction.allocate_unit(ChunkKind::kInodes));
+  const auto body = [](Transaction& transaction) -> Status {
+    const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kInodes));
     transaction.ledger_changes.added_overflow_address = address;
-    co_return {};
+    return {};
   };
   for (;;) {
     if (!ledger_.orphans.needs_growth()) {
@@ -336,12 +334,12 @@ Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, 
     co_await wait_until_unreferenced(collection);
   }
   const auto free_next_part = orphan.is_truncation != 0 ? continue_truncation : free_orphan;
-  const auto body = [&](Transaction& transaction) -> Task<Result<bool>> {
-    const bool is_freed = CO_TRY(co_await free_next_part(transaction, id));
+  const auto body = [&](Transaction& transaction) -> Result<bool> {
+    const bool is_freed = TRY(free_next_part(transaction, id));
     if (is_freed) {
       transaction.ledger_changes.removed_orphan = {page_index, orphan};
     }
-    co_return is_freed;
+    return is_freed;
   };
   for (Duration delay = kRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     Result<bool> is_freed = false;
@@ -434,9 +432,9 @@ Task<size_t> LedgerService::return_queued_runs() {
     const Status status = co_await return_runs(session_, ledger_, chunk_runs);
     // Only a repair makes the chunk usable again, and that frees every unit with no owner.
     if (!status && is_corruption(status.error())) {
-      const auto drop_runs = [&](Transaction& transaction) -> Task<Status> {
+      const auto drop_runs = [&](Transaction& transaction) -> Status {
         transaction.ledger_changes.returned = chunk_runs;
-        co_return {};
+        return {};
       };
       std::ignore = co_await run_transaction(session_, drop_runs, &ledger_);
     }
@@ -453,9 +451,9 @@ Task<> LedgerService::wait_for_drain() {
 }
 
 Task<> LedgerService::release_reservation(ChunkKind kind) {
-  const auto body = [&](Transaction& transaction) -> Task<Status> {
+  const auto body = [&](Transaction& transaction) -> Status {
     transaction.free_available_units(kind);
-    co_return {};
+    return {};
   };
   while (!ledger_.get_available_runs(kind).empty() &&
          co_await run_transaction(session_, body, &ledger_)) {

@@ -4,7 +4,7 @@
 
 namespace tandemfs {
 
-Task<Result<Attributes>> link_inode(Transaction& transaction, const Credentials& caller,
-                                    InodeId inode_id, InodeId directory_id, std::string_view name);
+Result<Attributes> link_inode(Transaction& transaction, const Credentials& caller, InodeId inode_id,
+                              InodeId directory_id, std::string_view name);
 
 }  // namespace tandemfs

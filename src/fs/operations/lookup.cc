@@ -5,27 +5,29 @@
 
 namespace tandemfs {
 
-Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credentials& caller,
-                                      InodeId directory_id, std::string_view name) {
-  const Directory directory = CO_TRY(co_await open_parent(transaction, caller, directory_id, name));
+Result<Attributes> look_up_name(Transaction& transaction, const Credentials& caller,
+                                InodeId directory_id, std::string_view name) {
+  const Directory directory = TRY(open_parent(transaction, caller, directory_id, name));
   const HashedName hashed_name = directory.make_hashed_name(name);
   directory.depend_on_name_only(hashed_name);
-  const auto target = CO_TRY(co_await directory.find_entry(hashed_name, LockMode::kShared));
+  const auto target = TRY(directory.find_entry(hashed_name, LockMode::kShared));
   if (!target) {
-    co_return make_error(ENOENT);
+    return make_error(ENOENT);
   }
-  transaction.get_session<OperationContext>().prefetcher.record_access(
-      Prefetcher::Access::kLookup, directory.inode.id, hashed_name.hash, *target);
+  if (!std::exchange(transaction.has_recorded_access, true)) {
+    transaction.get_session<OperationContext>().prefetcher.record_access(
+        Prefetcher::Access::kLookup, directory.inode.id, hashed_name.hash, *target);
+  }
   if (!target->is_directory()) {
     transaction.expect_update(make_resource(ResourceClass::kFile, target->inode_address));
   }
-  const Inode inode = CO_TRY(co_await load_entry_target(transaction, *target, LockMode::kShared));
+  const Inode inode = TRY(load_entry_target(transaction, *target, LockMode::kShared));
   if (inode.id.is_directory) {
     transaction.get_session<OperationContext>().prefetcher.record_path_step(
         hashed_name.hash, inode.directory_root_address);
   }
   transaction.add_reference(inode.id);
-  co_return inode.get_attributes();
+  return inode.get_attributes();
 }
 
 }  // namespace tandemfs

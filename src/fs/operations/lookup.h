@@ -4,7 +4,7 @@
 
 namespace tandemfs {
 
-Task<Result<Attributes>> look_up_name(Transaction& transaction, const Credentials& caller,
-                                      InodeId directory_id, std::string_view name);
+Result<Attributes> look_up_name(Transaction& transaction, const Credentials& caller,
+                                InodeId directory_id, std::string_view name);
 
 }  // namespace tandemfs

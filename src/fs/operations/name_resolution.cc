@@ -21,18 +21,18 @@ Status validate_name(std::string_view name) {
 
 }  // namespace
 
-Task<Result<Directory>> open_parent(Transaction& transaction, const Credentials& caller, InodeId id,
-                                    std::string_view name) {
-  Directory directory = CO_TRY(co_await Directory::open(transaction, id));
-  CO_TRY(check_permission(caller, directory.inode, X_OK));
+Result<Directory> open_parent(Transaction& transaction, const Credentials& caller, InodeId id,
+                              std::string_view name) {
+  Directory directory = TRY(Directory::open(transaction, id));
+  TRY(check_permission(caller, directory.inode, X_OK));
   if (directory.inode.link_count == 0) {
-    co_return make_error(ENOENT);
+    return make_error(ENOENT);
   }
-  CO_TRY(validate_name(name));
-  co_return directory;
+  TRY(validate_name(name));
+  return directory;
 }
 
-Task<Result<Inode>> load_entry_target(Transaction& transaction, EntryTarget target, LockMode mode) {
+Result<Inode> load_entry_target(Transaction& transaction, EntryTarget target, LockMode mode) {
   return load_linked_inode(transaction, target.inode_address, target.is_directory(), mode);
 }
 

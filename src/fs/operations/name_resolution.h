@@ -5,9 +5,9 @@
 namespace tandemfs {
 
 // Opens a directory in which `caller` is about to resolve `name`.
-Task<Result<Directory>> open_parent(Transaction& transaction, const Credentials& caller, InodeId id,
-                                    std::string_view name);
+Result<Directory> open_parent(Transaction& transaction, const Credentials& caller, InodeId id,
+                              std::string_view name);
 
-Task<Result<Inode>> load_entry_target(Transaction& transaction, EntryTarget target, LockMode mode);
+Result<Inode> load_entry_target(Transaction& transaction, EntryTarget target, LockMode mode);
 
 }  // namespace tandemfs

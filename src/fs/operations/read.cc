@@ -5,19 +5,18 @@
 
 namespace tandemfs {
 
-Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                               uint64_t length) {
-  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+Result<Bytes> read_inode(Transaction& transaction, InodeId id, uint64_t offset, uint64_t length) {
+  const Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
   if (!S_ISLNK(inode.mode)) {
-    CO_TRY(require_regular_file(inode));
+    TRY(require_regular_file(inode));
   }
   if (const SharedBytes content =
           transaction.get_session<OperationContext>().prefetcher.find_content(inode, offset)) {
     const ByteSpan rest = ByteSpan(*content).subspan(offset);
-    co_return Bytes(rest.data(), rest.data() + std::min(length, rest.size()));
+    return Bytes(rest.data(), rest.data() + std::min(length, rest.size()));
   }
-  co_return co_await transaction.get_session<OperationContext>().read_ahead.read_data(
-      transaction, inode, offset, length);
+  return transaction.get_session<OperationContext>().read_ahead.read_data(transaction, inode,
+                                                                          offset, length);
 }
 
 }  // namespace tandemfs

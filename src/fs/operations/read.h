@@ -4,7 +4,6 @@
 
 namespace tandemfs {
 
-Task<Result<Bytes>> read_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                               uint64_t length);
+Result<Bytes> read_inode(Transaction& transaction, InodeId id, uint64_t offset, uint64_t length);
 
 }  // namespace tandemfs

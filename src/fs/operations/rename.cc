@@ -22,49 +22,49 @@ Counter handover_count("fs.files_handed_over");
 constexpr size_t kMaxAncestorCount = 65536;
 
 // Whether `entry` is `directory` or one of its ancestors. Leaves the ancestors locked.
-Task<Result<bool>> is_ancestor(EntryTarget entry, const Directory& directory) {
+Result<bool> is_ancestor(EntryTarget entry, const Directory& directory) {
   if (!entry.is_directory() || is_bug_planted(PlantedBug::kSkipAncestorCheck)) {
-    co_return false;
+    return false;
   }
   uint64_t address = directory.inode.get_address();
   for (size_t depth = 0; depth < kMaxAncestorCount; ++depth) {
     if (address == entry.inode_address) {
-      co_return true;
+      return true;
     }
-    const Inode ancestor = CO_TRY(
-        co_await load_linked_inode(directory.get_transaction(), address, true, LockMode::kShared));
+    const Inode ancestor =
+        TRY(load_linked_inode(directory.get_transaction(), address, true, LockMode::kShared));
     if (ancestor.parent_address == address) {
-      co_return false;
+      return false;
     }
     address = ancestor.parent_address;
   }
-  co_return make_error(ELOOP);
+  return make_error(ELOOP);
 }
 
-Task<Status> check_ancestry(const Directory& source_directory, EntryTarget source,
-                            const Directory& target_directory, std::optional<EntryTarget> target,
-                            RenameMode mode) {
-  const bool is_source_ancestor = CO_TRY(co_await is_ancestor(source, target_directory));
+Status check_ancestry(const Directory& source_directory, EntryTarget source,
+                      const Directory& target_directory, std::optional<EntryTarget> target,
+                      RenameMode mode) {
+  const bool is_source_ancestor = TRY(is_ancestor(source, target_directory));
   if (is_source_ancestor) {
-    co_return make_error(EINVAL);
+    return make_error(EINVAL);
   }
   if (target) {
-    const bool is_target_ancestor = CO_TRY(co_await is_ancestor(*target, source_directory));
+    const bool is_target_ancestor = TRY(is_ancestor(*target, source_directory));
     if (is_target_ancestor) {
-      co_return make_error(mode == RenameMode::kExchange ? EINVAL : ENOTEMPTY);
+      return make_error(mode == RenameMode::kExchange ? EINVAL : ENOTEMPTY);
     }
   }
-  co_return {};
+  return {};
 }
 
 // Keeps scans of a directory with several buckets from overlapping a rename within it.
-Task<Status> exclude_listings(const Directory& directory) {
-  const DirectoryNode root = CO_TRY(co_await directory.read_root(LockMode::kShared));
+Status exclude_listings(const Directory& directory) {
+  const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
   if (root.has_children == 0 || is_bug_planted(PlantedBug::kSkipListingLock)) {
-    co_return {};
+    return {};
   }
-  co_return co_await directory.get_transaction().lock(get_listing_resource(directory.inode.id),
-                                                      LockMode::kSharedWrite);
+  return directory.get_transaction().acquire_lock(get_listing_resource(directory.inode.id),
+                                                  LockMode::kSharedWrite);
 }
 
 Status check_target(const Credentials& caller, const Directory& directory, const Inode& source,
@@ -87,7 +87,7 @@ Status move_inode(const Credentials& caller, Inode& inode, const Directory& dest
     inode.parent_address = destination.inode.get_address();
   }
   inode.change_time_ns = get_wall_time_ns();
-  inode.store(transaction);
+  inode.store_page(transaction);
   return {};
 }
 
@@ -109,9 +109,8 @@ void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
 }
 
 // Locks the source before the target's bucket, if that needs no message and may permit absorption.
-Task<Result<std::optional<Inode>>> load_source_early(EntryTarget entry,
-                                                     const Directory& destination,
-                                                     RenameMode mode) {
+Result<std::optional<Inode>> load_source_early(EntryTarget entry, const Directory& destination,
+                                               RenameMode mode) {
   Transaction& transaction = destination.get_transaction();
   const auto& session = transaction.get_session<OperationContext>();
   if (mode != RenameMode::kReplace || entry.is_directory() ||
@@ -119,26 +118,26 @@ Task<Result<std::optional<Inode>>> load_source_early(EntryTarget entry,
       session.node.options.optimizations.disables_rename_absorption ||
       session.locks->get_cached_mode(make_resource(ResourceClass::kFile, entry.inode_address)) !=
           LockMode::kExclusive) {
-    co_return std::nullopt;
+    return std::nullopt;
   }
-  co_return co_await load_entry_target(transaction, entry, LockMode::kExclusive);
+  return load_entry_target(transaction, entry, LockMode::kExclusive);
 }
 
 // The target name has had `source` and lost it again, so only the removal is left to do.
-Task<Result<RenameResult>> finish_absorbed_rename(const Credentials& caller, const Directory& from,
-                                                  HashedName source_name, const Directory& to,
-                                                  Inode& source) {
+Result<RenameResult> finish_absorbed_rename(const Credentials& caller, const Directory& from,
+                                            HashedName source_name, const Directory& to,
+                                            Inode& source) {
   Transaction& transaction = from.get_transaction();
   const bool is_one_directory = from.inode.id == to.inode.id;
-  CO_TRY(check_removal_permission(caller, from.inode, source));
-  CO_TRY(check_permission(caller, to.inode, W_OK | X_OK));
+  TRY(check_removal_permission(caller, from.inode, source));
+  TRY(check_permission(caller, to.inode, W_OK | X_OK));
   remove_link(transaction, source);
-  CO_TRY(co_await set_directory_entry(from, source_name, std::nullopt, EntryChangeKind::kOther));
-  CO_TRY(co_await record_directory_change(from));
+  TRY(set_directory_entry(from, source_name, std::nullopt, EntryChangeKind::kOther));
+  TRY(record_directory_change(from));
   if (!is_one_directory) {
-    CO_TRY(co_await record_directory_change(to));
+    TRY(record_directory_change(to));
   }
-  co_return RenameResult{.source = source.id, .is_absorbed = true};
+  return RenameResult{.source = source.id, .is_absorbed = true};
 }
 
 int count_directories(const std::optional<EntryTarget>& entry) {
@@ -147,82 +146,81 @@ int count_directories(const std::optional<EntryTarget>& entry) {
 
 }  // namespace
 
-Task<Result<bool>> is_ancestor_directory(Transaction& transaction, InodeId ancestor_id,
-                                         InodeId directory_id) {
-  const Directory ancestor = CO_TRY(co_await Directory::open(transaction, ancestor_id));
-  const Directory directory = CO_TRY(co_await Directory::open(transaction, directory_id));
+Result<bool> is_ancestor_directory(Transaction& transaction, InodeId ancestor_id,
+                                   InodeId directory_id) {
+  const Directory ancestor = TRY(Directory::open(transaction, ancestor_id));
+  const Directory directory = TRY(Directory::open(transaction, directory_id));
   if (directory.inode.link_count == 0) {  // Its parent may have been freed.
-    co_return ancestor_id == directory_id;
+    return ancestor_id == directory_id;
   }
-  co_return co_await is_ancestor(EntryTarget::from_inode(ancestor.inode), directory);
+  return is_ancestor(EntryTarget::from_inode(ancestor.inode), directory);
 }
 
-Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credentials& caller,
-                                        const RenameRequest& request) {
-  const Directory from = CO_TRY(
-      co_await open_parent(transaction, caller, request.source_directory, request.source_name));
-  const Directory to = CO_TRY(
-      co_await open_parent(transaction, caller, request.target_directory, request.target_name));
+Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& caller,
+                                  const RenameRequest& request) {
+  const Directory from =
+      TRY(open_parent(transaction, caller, request.source_directory, request.source_name));
+  const Directory to =
+      TRY(open_parent(transaction, caller, request.target_directory, request.target_name));
   const bool is_one_directory = from.inode.id == to.inode.id;
   const HashedName source_name = from.make_hashed_name(request.source_name);
   const HashedName target_name = to.make_hashed_name(request.target_name);
   const bool is_exchange = request.mode == RenameMode::kExchange;
-  CO_TRY(co_await prepare_directory_change(from));
-  CO_TRY(co_await (is_one_directory ? exclude_listings(from) : prepare_directory_change(to)));
+  TRY(prepare_directory_change(from));
+  TRY((is_one_directory ? exclude_listings(from) : prepare_directory_change(to)));
 
-  const auto source_entry = CO_TRY(co_await from.find_entry(source_name, LockMode::kExclusive));
+  const auto source_entry = TRY(from.find_entry(source_name, LockMode::kExclusive));
   if (!source_entry) {
-    co_return make_error(ENOENT);
+    return make_error(ENOENT);
   }
-  auto locked_source = CO_TRY(co_await load_source_early(*source_entry, to, request.mode));
+  auto locked_source = TRY(load_source_early(*source_entry, to, request.mode));
   const OverwrittenName overwritten_name{to.inode.id, target_name};
   transaction.absorbable_name =
       locked_source && locked_source->link_count == 1 ? &overwritten_name : nullptr;
-  auto found_target = co_await to.find_entry(target_name, LockMode::kExclusive);
+  auto found_target = to.find_entry(target_name, LockMode::kExclusive);
   transaction.absorbable_name = nullptr;
   if (!found_target && found_target.error().code == kAbsorbed) {
-    co_return co_await finish_absorbed_rename(caller, from, source_name, to, *locked_source);
+    return finish_absorbed_rename(caller, from, source_name, to, *locked_source);
   }
-  const auto target_entry = CO_TRY(std::move(found_target));
+  const auto target_entry = TRY(std::move(found_target));
   if (target_entry && request.mode == RenameMode::kNoReplace) {
-    co_return make_error(EEXIST);
+    return make_error(EEXIST);
   }
   if (!target_entry && is_exchange) {
-    co_return make_error(ENOENT);
+    return make_error(ENOENT);
   }
   if (!is_one_directory) {
-    CO_TRY(co_await check_ancestry(from, *source_entry, to, target_entry, request.mode));
+    TRY(check_ancestry(from, *source_entry, to, target_entry, request.mode));
   }
 
   if (!locked_source) {
-    locked_source =
-        CO_TRY(co_await load_entry_target(transaction, *source_entry, LockMode::kExclusive));
+    locked_source = TRY(load_entry_target(transaction, *source_entry, LockMode::kExclusive));
   }
   Inode& source = *locked_source;
   std::optional<Inode> target;
   if (target_entry) {
-    target = CO_TRY(co_await load_entry_target(transaction, *target_entry, LockMode::kExclusive));
+    target = TRY(load_entry_target(transaction, *target_entry, LockMode::kExclusive));
   }
   const RenameResult result{source.id, target ? std::optional(target->id) : std::nullopt};
   if (request.expected_target && request.expected_target != result.target) {
-    co_return make_error(ESTALE);
+    return make_error(ESTALE);
   }
   if (result.target == source.id) {
-    co_return result;
+    return result;
   }
-  CO_TRY(check_removal_permission(caller, from.inode, source));
-  CO_TRY(check_target(caller, to, source, target, request.mode));
-  CO_TRY(move_inode(caller, source, to));
+  TRY(check_removal_permission(caller, from.inode, source));
+  TRY(check_target(caller, to, source, target, request.mode));
+  TRY(move_inode(caller, source, to));
   if (!is_one_directory) {
     hand_over_to_consumer(transaction, source);
   }
   if (is_exchange) {
-    CO_TRY(move_inode(caller, *target, from));
+    TRY(move_inode(caller, *target, from));
   } else if (target) {
     if (target->id.is_directory) {
-      CO_TRY(co_await require_empty_directory(Directory(transaction, *target)));
+      TRY(require_empty_directory(Directory(transaction, *target)));
     } else {
-      CO_TRY(co_await announce_overwrite(to, target_name));
+      TRY(announce_overwrite(to, target_name));
       // Other nodes have used the name, so they will probably need its new file too.
       if (!transaction.get_guard(target->get_resource()).is_sole_holder()) {
         transaction.return_after_commit(source.get_resource());
@@ -232,23 +230,22 @@ Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credenti
   }
 
   const auto new_source_entry = is_exchange ? target_entry : std::nullopt;
-  CO_TRY(
-      co_await set_directory_entry(from, source_name, new_source_entry, EntryChangeKind::kOther));
-  CO_TRY(co_await set_directory_entry(to, target_name, source_entry, EntryChangeKind::kOther));
+  TRY(set_directory_entry(from, source_name, new_source_entry, EntryChangeKind::kOther));
+  TRY(set_directory_entry(to, target_name, source_entry, EntryChangeKind::kOther));
   const int from_change = count_directories(new_source_entry) - count_directories(source_entry);
   const int to_change = count_directories(source_entry) - count_directories(target_entry);
   if (is_one_directory) {
-    CO_TRY(co_await record_directory_change(from, from_change + to_change));
+    TRY(record_directory_change(from, from_change + to_change));
   } else {
-    CO_TRY(co_await record_directory_change(from, from_change));
-    CO_TRY(co_await record_directory_change(to, to_change));
+    TRY(record_directory_change(from, from_change));
+    TRY(record_directory_change(to, to_change));
   }
   transaction.run_after_commit([&session = transaction.get_session<OperationContext>(), &request] {
     if (request.source_name == request.target_name) {
       session.rename_predictor.record_rename(request.source_directory, request.target_directory);
     }
   });
-  co_return result;
+  return result;
 }
 
 }  // namespace tandemfs

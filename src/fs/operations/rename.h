@@ -17,10 +17,10 @@ struct RenameRequest {
   std::optional<InodeId> expected_target;
 };
 
-Task<Result<RenameResult>> rename_entry(Transaction& transaction, const Credentials& caller,
-                                        const RenameRequest& request);
+Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& caller,
+                                  const RenameRequest& request);
 
-Task<Result<bool>> is_ancestor_directory(Transaction& transaction, InodeId ancestor_id,
-                                         InodeId directory_id);
+Result<bool> is_ancestor_directory(Transaction& transaction, InodeId ancestor_id,
+                                   InodeId directory_id);
 
 }  // namespace tandemfs

@@ -14,16 +14,16 @@ constexpr uint32_t kMaxCredit = 64;
 
 Task<> fetch_bucket(DirectoryContext& session, InodeId id, uint64_t hash) {
   // The rename reports any error itself.
-  std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Task<Status> {
-    const Directory directory = CO_TRY(co_await Directory::open(transaction, id));
+  std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Status {
+    const Directory directory = TRY(Directory::open(transaction, id));
     // A root page that moves between writers would be gone again before the rename.
     if (directory.inode.link_count != 0 &&
         (session.hints.is_shared(directory.inode.directory_root_address) ||
          session.locks->get_cached_mode(directory.get_root_resource()) == LockMode::kExclusive)) {
       fetch_count.add();
-      CO_TRY(co_await directory.find_bucket(hash, LockMode::kExclusive));
+      TRY(directory.find_bucket(hash, LockMode::kExclusive));
     }
-    co_return {};
+    return {};
   });
 }
 

@@ -4,7 +4,7 @@
 
 namespace tandemfs {
 
-Task<Result<uint64_t>> seek_in_inode(Transaction& transaction, InodeId id, uint64_t offset,
-                                     SeekTarget target);
+Result<uint64_t> seek_in_inode(Transaction& transaction, InodeId id, uint64_t offset,
+                               SeekTarget target);
 
 }  // namespace tandemfs

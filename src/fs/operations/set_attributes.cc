@@ -69,20 +69,20 @@ Status add_implied_mode(const Credentials& caller, const Inode& inode, Attribute
   return {};
 }
 
-Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
-                                     const AttributeChanges& changes) {
+Status apply_attribute_changes(Transaction& transaction, Inode& inode,
+                               const AttributeChanges& changes) {
   if (changes.size) {
-    CO_TRY(co_await resize_file(transaction, inode, *changes.size));
+    TRY(resize_file(transaction, inode, *changes.size));
   }
   if (!inode.id.is_directory && (changes.size || changes.uid || changes.gid)) {
-    CO_TRY(co_await remove_capabilities(transaction, inode));
+    TRY(remove_capabilities(transaction, inode));
   }
   if (changes.uid.value_or(inode.uid) != inode.uid ||
       changes.gid.value_or(inode.gid) != inode.gid) {
     prepare_owner_change(transaction, inode.id);
   }
   const bool is_touch = changes.modification_time_ns == AttributeChanges::kCurrentTime;
-  CO_TRY(co_await update_change_time(transaction, inode, /*may_reset=*/is_touch));
+  TRY(update_change_time(transaction, inode, /*may_reset=*/is_touch));
   const auto resolve_time = [&](int64_t time_ns) {
     return time_ns == AttributeChanges::kCurrentTime ? inode.change_time_ns : time_ns;
   };
@@ -95,23 +95,23 @@ Task<Status> apply_attribute_changes(Transaction& transaction, Inode& inode,
   if (changes.modification_time_ns) {
     inode.modification_time_ns = resolve_time(*changes.modification_time_ns);
     if (inode.id.is_directory) {
-      CO_TRY(co_await set_directory_modification_time(Directory(transaction, inode),
-                                                      inode.modification_time_ns));
+      TRY(set_directory_modification_time(Directory(transaction, inode),
+                                          inode.modification_time_ns));
     }
   }
-  inode.store(transaction);
-  co_return {};
+  inode.store_page(transaction);
+  return {};
 }
 
 }  // namespace
 
-Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Credentials& caller,
-                                              InodeId id, AttributeChanges changes) {
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
-  CO_TRY(check_attribute_permissions(caller, inode, changes));
-  CO_TRY(add_implied_mode(caller, inode, changes));
-  CO_TRY(co_await apply_attribute_changes(transaction, inode, changes));
-  co_return co_await collect_attributes(transaction, std::move(inode));
+Result<Attributes> set_inode_attributes(Transaction& transaction, const Credentials& caller,
+                                        InodeId id, AttributeChanges changes) {
+  Inode inode = TRY(load_inode(transaction, id, LockMode::kExclusive));
+  TRY(check_attribute_permissions(caller, inode, changes));
+  TRY(add_implied_mode(caller, inode, changes));
+  TRY(apply_attribute_changes(transaction, inode, changes));
+  return collect_attributes(transaction, std::move(inode));
 }
 
 }  // namespace tandemfs

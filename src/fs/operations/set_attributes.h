@@ -4,7 +4,7 @@
 
 namespace tandemfs {
 
-Task<Result<Attributes>> set_inode_attributes(Transaction& transaction, const Credentials& caller,
-                                              InodeId id, AttributeChanges changes);
+Result<Attributes> set_inode_attributes(Transaction& transaction, const Credentials& caller,
+                                        InodeId id, AttributeChanges changes);
 
 }  // namespace tandemfs

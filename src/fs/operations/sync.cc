@@ -4,10 +4,10 @@
 
 namespace tandemfs {
 
-Task<Status> sync_inode(Transaction& transaction, InodeId id) {
+Status sync_inode(Transaction& transaction, InodeId id) {
   // Like every reader, this waits for the changes in progress.
-  CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  co_return {};
+  TRY(load_inode(transaction, id, LockMode::kShared));
+  return {};
 }
 
 }  // namespace tandemfs

@@ -4,6 +4,6 @@
 
 namespace tandemfs {
 
-Task<Status> sync_inode(Transaction& transaction, InodeId id);
+Status sync_inode(Transaction& transaction, InodeId id);
 
 }  // namespace tandemfs

@@ -5,8 +5,8 @@
 namespace tandemfs {
 
 // unlink, or rmdir if `is_directory`.
-Task<Status> remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
-                         std::string_view name, bool is_directory,
-                         std::optional<InodeId> expected_inode = {});
+Status remove_name(Transaction& transaction, const Credentials& caller, InodeId directory_id,
+                   std::string_view name, bool is_directory,
+                   std::optional<InodeId> expected_inode = {});
 
 }  // namespace tandemfs

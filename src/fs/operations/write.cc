@@ -7,18 +7,17 @@
 
 namespace tandemfs {
 
-Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data) {
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
-  CO_TRY(require_regular_file(inode));
+Result<WriteResult> write_inode(Transaction& transaction, const Credentials& caller, InodeId id,
+                                std::optional<uint64_t> offset, ByteSpan data) {
+  Inode inode = TRY(load_inode(transaction, id, LockMode::kExclusive));
+  TRY(require_regular_file(inode));
   const uint64_t start_offset = offset.value_or(inode.size);
   inode.mode &= ~get_bits_cleared_by_write(caller, inode);
   if (inode.xattr_address != 0) {
-    CO_TRY(co_await remove_capabilities(transaction, inode));
+    TRY(remove_capabilities(transaction, inode));
   }
-  const uint64_t byte_count =
-      CO_TRY(co_await write_file_data(transaction, inode, start_offset, data));
-  co_return WriteResult{byte_count, start_offset + byte_count};
+  const uint64_t byte_count = TRY(write_file_data(transaction, inode, start_offset, data));
+  return WriteResult{byte_count, start_offset + byte_count};
 }
 
 }  // namespace tandemfs

@@ -5,7 +5,7 @@
 namespace tandemfs {
 
 // `data` has from 1 to Superblock::get_max_write_bytes bytes.
-Task<Result<WriteResult>> write_inode(Transaction& transaction, const Credentials& caller,
-                                      InodeId id, std::optional<uint64_t> offset, ByteSpan data);
+Result<WriteResult> write_inode(Transaction& transaction, const Credentials& caller, InodeId id,
+                                std::optional<uint64_t> offset, ByteSpan data);
 
 }  // namespace tandemfs

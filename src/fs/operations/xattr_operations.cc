@@ -90,46 +90,46 @@ Result<XattrChange> plan_acl_change(const Credentials& caller, const Inode& inod
   return change;
 }
 
-Task<Status> apply_xattr_change(Transaction& transaction, Inode& inode, const XattrChange& change) {
-  Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
+Status apply_xattr_change(Transaction& transaction, Inode& inode, const XattrChange& change) {
+  Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   if (change.value) {
     xattrs[change.name] = *change.value;
   } else {
     xattrs.erase(change.name);
   }
-  CO_TRY(co_await store_xattrs(transaction, inode, std::move(xattrs)));
+  TRY(store_xattrs(transaction, inode, std::move(xattrs)));
   inode.mode = change.mode.value_or(inode.mode);
-  CO_TRY(co_await update_change_time(transaction, inode));
-  inode.store(transaction);
-  co_return {};
+  TRY(update_change_time(transaction, inode));
+  inode.store_page(transaction);
+  return {};
 }
 
 }  // namespace
 
-Task<Result<std::string>> get_inode_xattr(Transaction& transaction, const Credentials& caller,
-                                          InodeId id, std::string_view name) {
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
+Result<std::string> get_inode_xattr(Transaction& transaction, const Credentials& caller, InodeId id,
+                                    std::string_view name) {
+  Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
   if (name == kAccessAclName && !inode.access_acl.empty()) {
     set_acl_permission_bits(inode.access_acl, inode.mode);
-    co_return encode_acl(inode.access_acl);
+    return encode_acl(inode.access_acl);
   }
   if (!is_acl_name(name)) {
-    CO_TRY(check_xattr_permission(caller, inode, name, R_OK));
+    TRY(check_xattr_permission(caller, inode, name, R_OK));
   } else if (S_ISLNK(inode.mode)) {
-    co_return make_error(EOPNOTSUPP);
+    return make_error(EOPNOTSUPP);
   }
-  Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
+  Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   const auto found = xattrs.find(name);
   if (found == xattrs.end()) {
-    co_return make_error(ENODATA);
+    return make_error(ENODATA);
   }
-  co_return std::move(found->second);
+  return std::move(found->second);
 }
 
-Task<Result<std::vector<std::string>>> list_inode_xattrs(Transaction& transaction,
-                                                         const Credentials& caller, InodeId id) {
-  const Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kShared));
-  const Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
+Result<std::vector<std::string>> list_inode_xattrs(Transaction& transaction,
+                                                   const Credentials& caller, InodeId id) {
+  const Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
+  const Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   std::vector<std::string> names;
   for (const auto& [name, value] : xattrs) {
     // A backup by a caller with unknown capabilities must be complete. The kernel guards the
@@ -139,36 +139,35 @@ Task<Result<std::vector<std::string>>> list_inode_xattrs(Transaction& transactio
       names.push_back(name);
     }
   }
-  co_return names;
+  return names;
 }
 
-Task<Status> set_inode_xattr(Transaction& transaction, const Credentials& caller, InodeId id,
-                             std::string_view name, std::optional<std::string_view> value,
-                             int flags) {
-  Inode inode = CO_TRY(co_await load_inode(transaction, id, LockMode::kExclusive));
+Status set_inode_xattr(Transaction& transaction, const Credentials& caller, InodeId id,
+                       std::string_view name, std::optional<std::string_view> value, int flags) {
+  Inode inode = TRY(load_inode(transaction, id, LockMode::kExclusive));
   if (is_acl_name(name)) {
-    const XattrChange change = CO_TRY(plan_acl_change(caller, inode, name, value.value_or("")));
-    co_return co_await apply_xattr_change(transaction, inode, change);
+    const XattrChange change = TRY(plan_acl_change(caller, inode, name, value.value_or("")));
+    return apply_xattr_change(transaction, inode, change);
   }
   // The kernel sends this before a truncation or chown has passed its permission check, and
   // ignores exactly this error. Those operations remove the capabilities if they succeed.
   if (name == kCapabilityName && !value &&
       !find_root_capability(caller, CAP_SETFCAP, InodeOwner{inode.uid, inode.gid}).value_or(true)) {
-    co_return make_error(EOPNOTSUPP);
+    return make_error(EOPNOTSUPP);
   }
-  CO_TRY(check_xattr_permission(caller, inode, name, W_OK));
-  const Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
+  TRY(check_xattr_permission(caller, inode, name, W_OK));
+  const Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   if (xattrs.contains(name) && (flags & XATTR_CREATE) != 0) {
-    co_return make_error(EEXIST);
+    return make_error(EEXIST);
   }
   if (!xattrs.contains(name) && (!value || (flags & XATTR_REPLACE) != 0)) {
-    co_return make_error(ENODATA);
+    return make_error(ENODATA);
   }
   if (value && value->size() > kMaxXattrBytes) {
-    co_return make_error(ENOSPC);
+    return make_error(ENOSPC);
   }
-  co_return co_await apply_xattr_change(transaction, inode,
-                                        {std::string(name), std::optional<std::string>(value)});
+  return apply_xattr_change(transaction, inode,
+                            {std::string(name), std::optional<std::string>(value)});
 }
 
 Xattrs inherit_acls(const Credentials& caller, const Inode& parent, uint32_t& mode) {
@@ -187,12 +186,12 @@ Xattrs inherit_acls(const Credentials& caller, const Inode& parent, uint32_t& mo
   return xattrs;
 }
 
-Task<Status> remove_capabilities(Transaction& transaction, Inode& inode) {
-  Xattrs xattrs = CO_TRY(co_await load_xattrs(transaction, inode));
+Status remove_capabilities(Transaction& transaction, Inode& inode) {
+  Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   if (xattrs.erase(std::string(kCapabilityName)) > 0) {
-    CO_TRY(co_await store_xattrs(transaction, inode, std::move(xattrs)));
+    TRY(store_xattrs(transaction, inode, std::move(xattrs)));
   }
-  co_return {};
+  return {};
 }
 
 }  // namespace tandemfs

@@ -9,15 +9,14 @@ namespace tandemfs {
 
 inline constexpr std::string_view kCapabilityName = "security.capability";
 
-Task<Result<std::string>> get_inode_xattr(Transaction& transaction, const Credentials& caller,
-                                          InodeId id, std::string_view name);
+Result<std::string> get_inode_xattr(Transaction& transaction, const Credentials& caller, InodeId id,
+                                    std::string_view name);
 
-Task<Result<std::vector<std::string>>> list_inode_xattrs(Transaction& transaction,
-                                                         const Credentials& caller, InodeId id);
+Result<std::vector<std::string>> list_inode_xattrs(Transaction& transaction,
+                                                   const Credentials& caller, InodeId id);
 
-Task<Status> set_inode_xattr(Transaction& transaction, const Credentials& caller, InodeId id,
-                             std::string_view name, std::optional<std::string_view> value,
-                             int flags);
+Status set_inode_xattr(Transaction& transaction, const Credentials& caller, InodeId id,
+                       std::string_view name, std::optional<std::string_view> value, int flags);
 
 // Restricts the `mode` of a new inode by the default ACL of `parent`, or else by the caller's
 // umask. Returns the ACLs that the inode inherits.
@@ -25,6 +24,6 @@ Xattrs inherit_acls(const Credentials& caller, const Inode& parent, uint32_t& mo
 
 // Removes the file capabilities, as a change of the content or owner must. Leaves storing the inode
 // to the caller.
-Task<Status> remove_capabilities(Transaction& transaction, Inode& inode);
+Status remove_capabilities(Transaction& transaction, Inode& inode);
 
 }  // namespace tandemfs

@@ -41,11 +41,8 @@ class SessionRunner {
 
   // Runs the transaction `body` exactly once, however many sessions that takes.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> run_operation(
-      Body body, OperationKind kind = OperationKind::kQuery) {
-    using OperationResult =
-        decltype(std::declval<std::invoke_result_t<Body&, Transaction&>>().await_resume());
-    std::optional<OperationResult> result;
+  Task<BodyResult<Body>> run_operation(Body body, OperationKind kind = OperationKind::kQuery) {
+    std::optional<BodyResult<Body>> result;
     std::optional<Completion> completion;
     uint64_t journal_id = 0;
     bool needs_confirmation = false;

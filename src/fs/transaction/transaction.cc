@@ -7,6 +7,7 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "fs/buffer/block_io.h"
+#include "journal/batch_io.h"
 
 namespace tandemfs {
 namespace {
@@ -24,6 +25,7 @@ Counter orphan_table_wait_count("fs.waits_for_orphan_table");
 
 // Limit on the pages cached under one lock besides its value block.
 constexpr size_t kMaxCachedPageCount = 32;
+constexpr size_t kMaxConcurrentReadCount = 64;
 
 // The entries of an orphan table that cannot grow which open files may not take. The removal of
 // closed files can then still free space.
@@ -82,6 +84,11 @@ Task<Status> wait_for_orphan_table(TransactionContext& session, Ledger& ledger, 
   co_return {};
 }
 
+Task<Status> report_success(Task<> task) {
+  co_await task;
+  co_return {};
+}
+
 Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
   co_await guard.wait_until_contended();
   scope.close();
@@ -119,8 +126,20 @@ tl::unexpected<Error> Transaction::restart_after(std::function<Task<Status>()> p
 }
 
 tl::unexpected<Error> Transaction::restart_with_lock(ResourceId resource) {
-  precondition_ = [=, this] { return wait_for_lock(resource, LockMode::kExclusive); };
+  precondition_ = [=, this] {
+    std::ignore = acquire_lock(resource, LockMode::kExclusive);
+    return Task<Status>();
+  };
   return make_error(kRestart);
+}
+
+tl::unexpected<Error> Transaction::restart_holding_locks(Task<Status> task) {
+  task_ = std::move(task);
+  return make_error(kRestart);
+}
+
+void Transaction::run_before_commit(Task<> task) {
+  run_before_commit(report_success(std::move(task)));
 }
 
 Transaction::HeldLock* Transaction::find_lock(ResourceId resource) {
@@ -140,73 +159,96 @@ void Transaction::expect_update(ResourceId resource) const {
   }
 }
 
-ReadyOrTask<Status> Transaction::lock(ResourceId resource, LockMode mode) {
+Status Transaction::acquire_lock(ResourceId resource, LockMode mode) {
   if (HeldLock* held = find_lock(resource)) {
-    if (held->mode == mode || held->mode == LockMode::kExclusive) {
-      return Status();
+    if (held->mode != mode && held->mode != LockMode::kExclusive) {
+      CHECK(mode == LockMode::kExclusive);
+      held->mode = mode;
+      has_missing_lock_ |= !held->guard || !held->guard.try_upgrade();
     }
-    CHECK(mode == LockMode::kExclusive);
-    held->mode = mode;
-    return held->guard.try_upgrade() ? Status() : make_error(kRestart);
+    return held->is_held() ? Status() : make_error(kRestart);
   }
-  LockGuard guard = session_.locks->try_acquire(resource, mode);
-  if (!guard && absorbable_name != nullptr &&
-      get_resource_class(resource) == ResourceClass::kBucket) {
-    return lock_unless_absorbed(resource);
+  const bool is_absorbable =
+      absorbable_name != nullptr && get_resource_class(resource) == ResourceClass::kBucket;
+  if (is_absorbable && resource == absorbed_bucket_) {
+    return make_error(kAbsorbed);
   }
-  if (!guard &&
-      std::ranges::all_of(locks_, [&](const HeldLock& held) { return held.resource < resource; })) {
-    return wait_for_lock(resource, mode);
+  if (LockGuard guard = session_.locks->try_acquire(resource, mode)) {
+    locks_.push_back({resource, mode, std::move(guard)});
+    return {};
   }
-  locks_.push_back({resource, mode, std::move(guard)});
-  return locks_.back().guard ? Status() : make_error(kRestart);
+  if (is_absorbable && !has_missing_lock_) {
+    absorbable_request_ = {resource, absorbable_name->prepare_wait(*session_.locks, resource)};
+    return make_error(kRestart);
+  }
+  return add_missing_lock(resource, mode);
 }
 
-Task<Status> Transaction::lock_unless_absorbed(ResourceId resource) {
-  const std::string key = absorbable_name->prepare_wait(*session_.locks, resource);
-  TaskScope wait_scope;
-  TaskScope watchers;
-  for (const HeldLock& held : locks_) {
-    if (held.resource > resource) {
-      watchers.spawn(close_when_contended(held.guard, wait_scope));
-    }
-  }
-  std::optional<LockGuard> guard =
-      co_await wait_scope.run(session_.locks->acquire_unless_overwritten(resource, key));
-  watchers.close();
-  if (!guard) {
-    abandoned_wait_count.add();
-    locks_.push_back({resource, LockMode::kExclusive});
-    co_return make_error(kRestart);
-  }
-  if (!*guard) {
-    absorbed_rename_count.add();
-    co_return make_error(kAbsorbed);
-  }
-  locks_.push_back({resource, LockMode::kExclusive, std::move(*guard)});
-  co_return {};
-}
-
-tl::unexpected<Error> Transaction::retry_without_lock(ResourceId resource) {
-  retry_count.add();
-  session_.handle_lock_retry(resource);
-  locks_.clear();
+tl::unexpected<Error> Transaction::add_missing_lock(ResourceId resource, LockMode mode) {
+  locks_.push_back({resource, mode});
+  has_missing_lock_ = true;
   return make_error(kRestart);
 }
 
-Task<LockGuard> Transaction::acquire_lock(ResourceId resource, LockMode mode) {
-  return mode == LockMode::kExclusive && std::ranges::count(retryable_resources_, resource) != 0
-             ? session_.locks->acquire_unless_overwritten(resource, kRetryKey)
-             : session_.locks->acquire(resource, mode);
+void Transaction::release_locks() {
+  locks_.clear();
+  has_missing_lock_ = false;
+  clear_locked_state();
 }
 
-Task<Status> Transaction::wait_for_lock(ResourceId resource, LockMode mode) {
-  LockGuard guard = co_await acquire_lock(resource, mode);
-  if (!guard) {
-    co_return retry_without_lock(resource);
+void Transaction::clear_locked_state() {
+  pinned_pages_.clear();
+  states_.clear();
+  absorbed_bucket_ = 0;
+}
+
+Task<> Transaction::wait_unless_absorbed(AbsorbableRequest request) {
+  TaskScope wait_scope;
+  TaskScope watchers;
+  for (const HeldLock& held : locks_) {
+    if (held.resource > request.bucket) {
+      watchers.spawn(close_when_contended(held.guard, wait_scope));
+    }
   }
-  locks_.push_back({resource, mode, std::move(guard)});
-  co_return {};
+  std::optional<LockGuard> guard = co_await wait_scope.run(
+      session_.locks->acquire_unless_overwritten(request.bucket, request.key));
+  watchers.close();
+  if (!guard) {
+    abandoned_wait_count.add();
+    add_missing_lock(request.bucket, LockMode::kExclusive);
+  } else if (*guard) {
+    adopt_guard(request.bucket, std::move(*guard));
+  } else {
+    absorbed_rename_count.add();
+    absorbed_bucket_ = request.bucket;
+  }
+}
+
+bool Transaction::is_retryable(const HeldLock& held) const {
+  return held.mode == LockMode::kExclusive &&
+         std::ranges::count(retryable_resources_, held.resource) != 0;
+}
+
+// The lower locks stay held. A rename onto a contended name would otherwise lose its turn at the
+// bucket whenever the replaced inode is out of order.
+std::span<Transaction::HeldLock> Transaction::begin_lock_waits() {
+  has_missing_lock_ = false;
+  std::ranges::sort(locks_, {}, &HeldLock::resource);
+  const std::span<HeldLock> all_locks(locks_.data(), locks_.size());
+  const std::span<HeldLock> awaited(std::ranges::find_if_not(all_locks, &HeldLock::is_held),
+                                    all_locks.end());
+  bool has_released_lock = false;
+  for (HeldLock& held : awaited) {
+    if (!held.guard && &held != &awaited.front() && !is_retryable(held)) {
+      session_.locks->prefetch(held.resource, held.mode);
+    }
+    has_released_lock |= static_cast<bool>(std::exchange(held.guard, {}));
+  }
+  if (has_released_lock) {
+    restart_count.add();
+    clear_locked_state();
+  }
+  return awaited;
 }
 
 void Transaction::depend_on_name_only(NameKey name) {
@@ -231,11 +273,10 @@ void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes im
   cache.pages[address] = std::move(image);
 }
 
-ReadyOrTask<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint64_t address,
-                                                         uint64_t page_bytes) {
+Result<ByteSpan> Transaction::read_image(ResourceId owner, uint64_t address, uint64_t page_bytes) {
   if (const auto buffered = std::ranges::find(pages_, address, &BufferedPage::address);
       buffered != pages_.end()) {
-    return Result<SharedBytes>(share_bytes(buffered->image));
+    return buffered->image;
   }
   const LockCache& cache = get_guard(owner).get_cache();
   if (!sole_name_ || !is_directory_page(owner)) {
@@ -243,39 +284,51 @@ ReadyOrTask<Result<SharedBytes>> Transaction::read_image(ResourceId owner, uint6
   } else if (!is_bug_planted(PlantedBug::kShowUndurableName)) {
     depend_on_record(session_.hidden_name_changes.get_sequence(*sole_name_));
   }
-  SharedBytes image;
   if (address == get_resource_address(owner)) {
-    image = cache.value;
+    if (cache.value) {
+      return record_version(*cache.value);
+    }
   } else if (const auto cached = cache.pages.find(address); cached != cache.pages.end()) {
-    image = cached->second;
+    return record_version(*cached->second);
   }
-  if (!image) {
-    image = session_.journal->find_dirty(owner, address);
+  if (const auto pinned = pinned_pages_.find({owner, address}); pinned != pinned_pages_.end()) {
+    return pinned->second ? record_version(*pinned->second) : ByteSpan();
   }
-  if (!image) {
-    return read_image_from_disk(owner, address, page_bytes);
+  if (SharedBytes dirty = session_.journal->find_dirty(owner, address)) {
+    return record_version(*(pinned_pages_[{owner, address}] = std::move(dirty)));
   }
-  return Result<SharedBytes>(record_version(std::move(image)));
+  if (address % kSectorBytes != 0 || address > session_.device->get_size() - page_bytes) {
+    return ByteSpan();
+  }
+  page_requests_.push_back({owner, address, page_bytes});
+  return make_error(kRestart);
 }
 
-Task<Result<SharedBytes>> Transaction::read_image_from_disk(ResourceId owner, uint64_t address,
-                                                            uint64_t page_bytes) {
-  if (address % kSectorBytes != 0 || address > session_.device->get_size() - page_bytes) {
-    co_return nullptr;
-  }
+Task<Status> Transaction::read_requested_pages() {
+  return page_requests_.size() == 1
+             ? read_from_disk(page_requests_.front())
+             : run_concurrently(
+                   page_requests_.size(), kMaxConcurrentReadCount,
+                   [this](size_t index) { return read_from_disk(page_requests_[index]); });
+}
+
+Task<Status> Transaction::read_from_disk(PageRequest request) {
+  const auto [owner, address, page_bytes] = request;
   page_read_count.add();
   const Bytes page = CO_TRY(co_await read_blocks(session_, address, page_bytes));
-  const auto extracted = extract_image(page, address, session_.superblock.volume_id);
-  if (!extracted) {
-    co_return nullptr;
+  SharedBytes image;
+  if (const auto extracted = extract_image(page, address, session_.superblock.volume_id)) {
+    image = share_bytes({extracted->begin(), extracted->end()});
+    cache_image(owner, address, image);
   }
-  SharedBytes image = share_bytes({extracted->begin(), extracted->end()});
-  cache_image(owner, address, image);
-  co_return record_version(std::move(image));
+  if (!image || address != get_resource_address(owner)) {
+    pinned_pages_[{owner, address}] = std::move(image);
+  }
+  co_return {};
 }
 
-SharedBytes Transaction::record_version(SharedBytes image) {
-  session_.highest_version = std::max(session_.highest_version, get_page_header(*image).version);
+ByteSpan Transaction::record_version(const Bytes& image) {
+  session_.highest_version = std::max(session_.highest_version, get_page_header(image).version);
   return image;
 }
 
@@ -371,6 +424,13 @@ Result<uint64_t> Transaction::allocate_unit(ChunkKind kind) {
   return allocate_run(kind, 1).address;
 }
 
+Task<Status> Transaction::run_preparations() {
+  for (Task<Status>& preparation : std::exchange(preparations_, {})) {
+    CO_TRY(co_await preparation);
+  }
+  co_return {};
+}
+
 bool Transaction::is_ready_to_finish() {
   return (pages_.empty() || has_journal_capacity_) && !session_.is_unmounting &&
          session_.node.membership->has_lease();
@@ -406,6 +466,7 @@ bool Transaction::check_ledger_capacity() {
 
 bool Transaction::commit_or_abort(bool succeeded) {
   if (succeeded) {
+    CHECK(!has_missing_lock_ && page_requests_.empty() && !task_ && !absorbable_request_);
     if (!std::ranges::all_of(commit_conditions_, [](const auto& holds) { return holds(); })) {
       failed_condition_count.add();
       return false;
@@ -512,6 +573,7 @@ void Transaction::discard_changes() {
     claim.used_unit_count = 0;
   }
   commit_conditions_.clear();
+  preparations_.clear();
   commit_actions_.clear();
   referenced_inode_.reset();
   changed_names_.clear();
@@ -520,35 +582,39 @@ void Transaction::discard_changes() {
 }
 
 Task<Status> Transaction::restart() {
-  restart_count.add();
   discard_changes();
-  if (precondition_) {
+  Task<Status> task = std::exchange(task_, {});
+  std::optional<AbsorbableRequest> absorbable_request = std::exchange(absorbable_request_, {});
+  std::function<Task<Status>()> precondition = std::exchange(precondition_, nullptr);
+  if (precondition) {
     // The precondition may change which pages the body needs, so the lock set starts afresh.
-    locks_.clear();
-    const auto precondition = std::exchange(precondition_, nullptr);
-    Status status = co_await precondition();
-    while (!status && !is_ready_to_finish()) {
-      co_await wait_until_ready_to_finish();
+    restart_count.add();
+    release_locks();
+    task = precondition();
+  } else if (absorbable_request && !has_missing_lock_) {
+    co_await wait_unless_absorbed(std::move(*absorbable_request));
+  } else if (!page_requests_.empty()) {
+    task = read_requested_pages();
+  }
+  Status status;
+  if (has_missing_lock_) {
+    for (HeldLock& held : begin_lock_waits()) {
+      held.guard = co_await (
+          is_retryable(held) ? session_.locks->acquire_unless_overwritten(held.resource, kRetryKey)
+                             : session_.locks->acquire(held.resource, held.mode));
+      if (!held.guard) {
+        retry_count.add();
+        session_.handle_lock_retry(held.resource);
+        release_locks();
+        break;
+      }
     }
-    co_return status;
+  } else if (task) {
+    status = co_await task;
   }
-  std::ranges::sort(locks_, {}, &HeldLock::resource);
-  // The locks below the first missing one stay held. A rename onto a contended name would otherwise
-  // lose its turn at the bucket whenever the replaced inode is out of order.
-  const auto first_missing = std::ranges::find_if(locks_, [](const HeldLock& held) {
-    return !held.guard || held.guard.get_mode() != held.mode;
-  });
-  const auto reacquired_locks = std::ranges::subrange(first_missing, locks_.end());
-  for (HeldLock& held : reacquired_locks) {
-    held.guard = {};
-  }
-  for (HeldLock& held : reacquired_locks) {
-    held.guard = co_await acquire_lock(held.resource, held.mode);
-    if (!held.guard) {
-      co_return retry_without_lock(held.resource);
-    }
-  }
-  co_return {};
+  page_requests_.clear();
+  retryable_resources_.clear();
+  co_return status;
 }
 
 }  // namespace tandemfs

@@ -1,17 +1,20 @@
 #pragma once
 
 // A transaction takes locks, reads pages, buffers changes and appends them to the journal as one
-// unit. Its body may run several times: it has no effect before the commit, and passes on the
-// error kRestart like any other.
+// unit. Its *body* is a plain function that never waits. If it needs something that the node lacks,
+// it receives the error kRestart and passes it on like any other. The transaction then discards the
+// changes, waits for all that the body has requested, and runs it again. So a body has no effect
+// before the commit, and may run any number of times. See journal/transaction-core.md.
 //
 // Deadlock is excluded because a transaction waits only for a lock above all that it holds, and
 // waits for space with no lock at all. See journal/lock-order.md, and rename_absorption.h for the
 // one exception.
 
+#include <any>
 #include <boost/container/small_vector.hpp>
+#include <forward_list>
 
 #include "fs/transaction/context.h"
-#include "runtime/ready_or_task.h"
 
 namespace tandemfs {
 
@@ -19,8 +22,13 @@ struct DataChange;
 
 // An Error code that never leaves Transaction::run.
 inline constexpr int kRestart = -1;
-// An Error code of Transaction::lock; see rename_absorption.h.
+// An Error code of Transaction::acquire_lock; see rename_absorption.h.
 inline constexpr int kAbsorbed = -2;
+
+template <typename T>
+bool is_restart(const Result<T>& result) {
+  return !result && result.error().code == kRestart;
+}
 
 // Logs that the page at `address` is corrupt and returns EIO.
 tl::unexpected<Error> report_corrupt_page(uint64_t address);
@@ -45,6 +53,14 @@ class AbsorbableName {
   ~AbsorbableName() = default;
 };
 
+class Transaction;
+
+template <typename Body>
+using BodyResult = std::invoke_result_t<Body&, Transaction&>;
+
+// Distinguishes the objects of one type in Transaction::get_state.
+using StateKey = std::array<uint64_t, 3>;
+
 class Transaction {
  public:
   // Uses the session's own ledger unless `ledger` is given.
@@ -56,10 +72,15 @@ class Transaction {
   // Runs `body(*this)` until it needs no restart, commits if it succeeded, and releases the locks.
   // The result was valid at a moment when the node had its lease.
   template <typename Body>
-  std::invoke_result_t<Body&, Transaction&> run(Body& body) {
+  Task<BodyResult<Body>> run(Body& body) {
     for (;;) {
-      auto result = co_await body(*this);
-      if (result || result.error().code != kRestart) {
+      BodyResult<Body> result = body(*this);
+      if (result && !preparations_.empty()) {
+        if (Status status = co_await run_preparations(); !status) {
+          result = tl::unexpected(std::move(status.error()));
+        }
+      }
+      if (!is_restart(result)) {
         while (!is_ready_to_finish()) {
           co_await wait_until_ready_to_finish();
         }
@@ -67,11 +88,13 @@ class Transaction {
           co_return result;
         }
       }
-      if (Status status = co_await restart(); !status && status.error().code != kRestart) {
-        record_dependency();
+      if (Status status = co_await restart(); !status && !is_restart(status)) {
+        while (!is_ready_to_finish()) {
+          co_await wait_until_ready_to_finish();
+        }
+        commit_or_abort(/*succeeded=*/false);
         co_return tl::unexpected(std::move(status.error()));
       }
-      retryable_resources_.clear();
     }
   }
 
@@ -87,12 +110,33 @@ class Transaction {
   // a wait for space releases the lock, so the two waits could otherwise alternate forever.
   tl::unexpected<Error> restart_with_lock(ResourceId resource);
 
-  ReadyOrTask<Status> lock(ResourceId resource, LockMode mode);
+  // Runs `task` with the locks held and, if it succeeds, runs the body again. Drops `task` instead
+  // if the body has also requested a lock or a page. It must not refer to the body's variables.
+  tl::unexpected<Error> restart_holding_locks(Task<Status> task);
+  // The same, and it stores the task's value in `result`, which is from get_state.
+  template <typename T>
+  tl::unexpected<Error> restart_for_result(std::optional<T>& result, Task<Result<T>> task) {
+    return restart_holding_locks(store_result(result, std::move(task)));
+  }
+  // Returns an object that later runs of the body find again, until the transaction releases a
+  // lock.
+  template <typename State>
+  State& get_state(StateKey key = {}) {
+    for (auto& [state_key, state] : states_) {
+      if (State* const found = state_key == key ? std::any_cast<State>(&state) : nullptr) {
+        return *found;
+      }
+    }
+    return states_.emplace_front(key, std::any()).second.emplace<State>();
+  }
+
+  // To wait for several locks or pages at once, request them all before passing on kRestart.
+  Status acquire_lock(ResourceId resource, LockMode mode);
   // If this run of the body has to wait for `resource` in kExclusive, and a holder records
   // kRetryKey, it leaves the queue, releases all locks and runs again.
   void allow_retry(ResourceId resource) { retryable_resources_.push_back(resource); }
   // The transaction or its caller's next one may change `resource`. If the node has to ask for
-  // the lock anyway, it accepts kExclusive. Call it before lock(resource, kShared).
+  // the lock anyway, it accepts kExclusive. Call it before acquire_lock(resource, kShared).
   void expect_update(ResourceId resource) const;
   const LockGuard& get_guard(ResourceId resource);
   const LockGuard* find_guard(ResourceId resource) {
@@ -106,20 +150,20 @@ class Transaction {
     locks_.push_back({resource, guard.get_mode(), std::move(guard)});
   }
 
-  // Returns the image of a page under the held lock `owner`, or null if the page is invalid.
-  ReadyOrTask<Result<SharedBytes>> read_image(ResourceId owner, uint64_t address,
-                                              uint64_t page_bytes);
+  // Returns the image of a page under the held lock `owner`, or no bytes if the page is invalid.
+  // The view is valid until the body changes that page or returns.
+  Result<ByteSpan> read_image(ResourceId owner, uint64_t address, uint64_t page_bytes);
+  // Bounds the memory of a long scan, and invalidates all views.
+  void unpin_pages() { pinned_pages_.clear(); }
 
   // Fails with EIO unless the page is valid and has the expected type.
   template <typename PageT>
-  Task<Result<PageT>> read_page(ResourceId owner, uint64_t address) {
-    const SharedBytes image =
-        CO_TRY(co_await read_image(owner, address, get_page_bytes(PageT::kType)));
-    auto page = image ? PageT::decode(*image) : std::nullopt;
+  Result<PageT> read_page(ResourceId owner, uint64_t address) {
+    auto page = PageT::decode(TRY(read_image(owner, address, get_page_bytes(PageT::kType))));
     if (!page) {
-      co_return report_corrupt_page(address);
+      return report_corrupt_page(address);
     }
-    co_return std::move(*page);
+    return std::move(*page);
   }
 
   // Requires `owner` in kExclusive, and that the page has been read unless it is newly allocated.
@@ -164,6 +208,10 @@ class Transaction {
   void require_at_commit(std::function<bool()> condition) {
     commit_conditions_.push_back(std::move(condition));
   }
+  // Runs `task` after the body has succeeded and before the commit, which its failure prevents. The
+  // tasks run in order, with the locks held, and must not refer to the body's variables.
+  void run_before_commit(Task<Status> task) { preparations_.push_back(std::move(task)); }
+  void run_before_commit(Task<> task);
   // Runs `action` after a successful commit, with the locks still held.
   void run_after_commit(std::function<void()> action) {
     commit_actions_.push_back(std::move(action));
@@ -175,6 +223,7 @@ class Transaction {
   const AbsorbableName* absorbable_name = nullptr;  // Set while its bucket is being locked.
   ResourceId root_upgrade_resource = 0;             // The last one that Directory has asked for.
   bool counts_subdirectories = false;  // Set by record_directory_change, and kept by restarts.
+  bool has_recorded_access = false;    // For Prefetcher::record_access, and kept by restarts.
   // A call of the filesystem returns its result. That call is answered, and local callers see the
   // change, only once it is durable.
   bool has_caller = false;
@@ -183,9 +232,20 @@ class Transaction {
   struct HeldLock {
     ResourceId resource = 0;
     LockMode mode = LockMode::kNone;
-    LockGuard guard;  // Empty if the lock is needed and could not be taken in order.
+    LockGuard guard;  // Empty, or weaker than `mode`, until the next restart has taken it.
     bool returns_after_commit = false;
     bool may_defer_return = false;
+
+    bool is_held() const { return guard && guard.get_mode() == mode; }
+  };
+  struct PageRequest {
+    ResourceId owner = 0;
+    uint64_t address = 0;
+    uint64_t page_bytes = 0;
+  };
+  struct AbsorbableRequest {
+    ResourceId bucket = 0;
+    std::string key;
   };
   struct BufferedPage {
     ResourceId owner = 0;
@@ -193,20 +253,30 @@ class Transaction {
     Bytes image;
   };
 
+  template <typename T>
+  static Task<Status> store_result(std::optional<T>& result, Task<Result<T>> task) {
+    result = CO_TRY(co_await task);
+    co_return {};
+  }
+
   HeldLock* find_lock(ResourceId resource);
-  Task<Status> lock_unless_absorbed(ResourceId resource);
-  tl::unexpected<Error> retry_without_lock(ResourceId resource);
-  // Returns an empty guard for a retry.
-  Task<LockGuard> acquire_lock(ResourceId resource, LockMode mode);
-  Task<Status> wait_for_lock(ResourceId resource, LockMode mode);
-  Task<Result<SharedBytes>> read_image_from_disk(ResourceId owner, uint64_t address,
-                                                 uint64_t page_bytes);
-  SharedBytes record_version(SharedBytes image);
+  tl::unexpected<Error> add_missing_lock(ResourceId resource, LockMode mode);
+  void release_locks();
+  // Forgets what is valid only while the transaction keeps all its locks.
+  void clear_locked_state();
+  Task<> wait_unless_absorbed(AbsorbableRequest request);
+  bool is_retryable(const HeldLock& held) const;
+  // Releases the locks from the lowest missing one on, and returns them in order.
+  std::span<HeldLock> begin_lock_waits();
+  Task<Status> read_requested_pages();
+  Task<Status> read_from_disk(PageRequest request);
+  ByteSpan record_version(const Bytes& image);
   void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
   bool check_ledger_capacity();
 
+  Task<Status> run_preparations();
   bool is_ready_to_finish();
   Task<> wait_until_ready_to_finish();
   // Returns false if the transaction must restart instead.
@@ -223,7 +293,18 @@ class Transaction {
   Ledger* ledger_;
   const Credentials* reported_caller_ = nullptr;
   boost::container::small_vector<HeldLock, 8> locks_;
+  // What the current run of the body has requested.
+  bool has_missing_lock_ = false;
   boost::container::small_vector<ResourceId, 2> retryable_resources_;
+  std::optional<AbsorbableRequest> absorbable_request_;
+  std::vector<PageRequest> page_requests_;
+  Task<Status> task_;
+  std::vector<Task<Status>> preparations_;
+  // These are valid until a lock is released. The pins guarantee progress with a bounded LockCache,
+  // and are null for an invalid page.
+  boost::unordered_flat_map<std::pair<ResourceId, uint64_t>, SharedBytes> pinned_pages_;
+  std::forward_list<std::pair<StateKey, std::any>> states_;
+  ResourceId absorbed_bucket_ = 0;
   std::vector<BufferedPage> pages_;
   std::vector<DataUpdate> data_;
   // Claims survive restarts, so that waiting for space makes progress.
@@ -243,8 +324,8 @@ class Transaction {
 // Runs a transaction that no caller of the filesystem is waiting to be answered for exactly once:
 // it is simply cancelled with the session.
 template <typename Body>
-std::invoke_result_t<Body&, Transaction&> run_transaction(TransactionContext& session, Body body,
-                                                          Ledger* ledger = nullptr) {
+Task<BodyResult<Body>> run_transaction(TransactionContext& session, Body body,
+                                       Ledger* ledger = nullptr) {
   Completion completion;
   auto result = co_await Transaction(session, completion, ledger).run(body);
   if (completion.durable_sequence != 0) {

@@ -32,7 +32,7 @@ class FragmentedReservationTest : public FileSystemTest {
   }
 
   // Runs `body` as a transaction of node 1. Returns its error code, or ETIMEDOUT.
-  int run_body(const std::function<Task<Status>(Transaction&)>& body) {
+  int run_body(const std::function<Status(Transaction&)>& body) {
     SimulatedProcess& process = simulator.create_process("node1");
     const auto run_node = [&]() -> Task<int> {
       SessionSupervisor supervisor(process, {.cluster = cluster.get_config(), .node_id = 1});
@@ -45,22 +45,22 @@ class FragmentedReservationTest : public FileSystemTest {
   }
 
   int allocate_pages(size_t page_count) {
-    return run_body([=](Transaction& transaction) -> Task<Status> {
+    return run_body([=](Transaction& transaction) -> Status {
       for (size_t index = 0; index < page_count; ++index) {
-        CO_TRY(transaction.allocate_unit(ChunkKind::kPages));
+        TRY(transaction.allocate_unit(ChunkKind::kPages));
       }
-      co_return make_error(ECANCELED);
+      return make_error(ECANCELED);
     });
   }
 };
 
 // A write needs more blocks in its second run if another node has truncated the file meanwhile.
 TEST_F(FragmentedReservationTest, ClaimThatGrowsBeyondTheDataShareIsShort) {
-  EXPECT_EQ(run_body([](Transaction& transaction) -> Task<Status> {
+  EXPECT_EQ(run_body([](Transaction& transaction) -> Status {
               for (uint64_t unit_count = 128; unit_count < 400; ++unit_count) {
-                CO_TRY(transaction.claim_units(ChunkKind::kData, unit_count));
+                TRY(transaction.claim_units(ChunkKind::kData, unit_count));
               }
-              co_return {};
+              return {};
             }),
             0);
 }
