@@ -35,13 +35,23 @@ void print_counters_per_delivery(const std::map<std::string, uint64_t>& initial_
   }
 }
 
+void print_fault_effect(DeliveryModel& model, DeliveryModel::Fault fault) {
+  using namespace std::chrono_literals;
+  const std::vector<Duration> latencies =
+      model.run_with_fault(fault, fault == DeliveryModel::Fault::kKill ? 4s : 12s);
+  print_latencies("fault", latencies);
+  fmt::print("{} deliveries took more than 25 ms\n",
+             latencies.end() - std::ranges::upper_bound(latencies, 25ms));
+}
+
 int run_program(int argc, char** argv) {
   DeliveryModel::Options options;
   uint32_t duration_seconds = 15;
   uint32_t idle_seconds = 0;
   std::optional<uint32_t> listing_second;
   bool prints_counters = false;
-  CLI::App app("Delivers into one directory in simulated time, with free CPU and bandwidth.");
+  std::string fault;
+  CLI::App app("Delivers mail in simulated time, with free CPU and bandwidth.");
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed, "The seed");
   app.add_option("--nodes", options.node_count, "Nodes")->check(CLI::Range(1U, kMaxNodeCount));
@@ -52,12 +62,29 @@ int run_program(int argc, char** argv) {
   app.add_option("--round-trip", options.round_trip_us, "Microseconds between any two hosts");
   app.add_option("--flush", options.flush_us, "Microseconds for a durable write");
   app.add_option("--request", options.request_us, "Microseconds between two FUSE requests");
-  app.add_option("--names", options.name_count, "Rename onto this many names; 0 for unique names");
+  auto* const names = app.add_option("--names", options.name_count,
+                                     "Rename onto this many names; 0 for unique names");
   app.add_option("--race-percent", options.race_percent, "The share of renames that use --names")
       ->check(CLI::Range(0, 100));
   app.add_option("--readers", options.readers_per_node, "Threads of each node that read --names");
   app.add_option("--pollers", options.poller_count, "Threads in all that stat new/ in a loop");
+  app.add_option("--listers", options.lister_count, "Threads in all that list new/ in a loop");
   app.add_option("--prefill", options.prefill_count, "Entries that the directory has at the start");
+  app.add_option("--mailboxes", options.mailbox_count, "Maildirs, chosen by Zipf's law")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--consumers", options.consumers_per_node,
+                 "Threads of each node that list, read and unlink the messages")
+      ->excludes(names);
+  app.add_flag("--move-to-cur", options.moves_to_cur, "Consumers rename each message first");
+  app.add_option("--rate", options.rate, "Deliveries a second; 0 for a closed loop");
+  app.add_flag("--change-name", options.changes_name, "Deliver under another name");
+  using enum DeliveryModel::HostPart;
+  const std::map<std::string, DeliveryModel::HostPart> host_parts = {
+      {"none", kNone}, {"common", kCommon}, {"node", kOfNode}, {"random", kRandom}};
+  app.add_option("--host-part", options.host_part, "The host name in the file names")
+      ->transform(CLI::CheckedTransformer(host_parts));
+  app.add_flag("--continuous", options.has_continuous_clocks, "The nodes trust their leases");
+  app.add_flag("--link", options.uses_link, "Deliver by link and unlink")->excludes(names);
   app.add_option("--duration", duration_seconds, "Simulated seconds");
   app.add_option("--idle", idle_seconds, "Then pause for this many seconds, and run again");
   app.add_option("--list-after", listing_second, "List tmp/ after this many seconds of --idle");
@@ -66,6 +93,8 @@ int run_program(int argc, char** argv) {
                "Make every rename take its turn at the target's bucket");
   app.add_flag("--no-deferred-return", options.optimizations.disables_deferred_return,
                "Return each bucket at once, in packets of its own");
+  app.add_option("--fault", fault, "Then kill one node, or stall it repeatedly")
+      ->check(CLI::IsMember({"kill", "stall"}));
   app.add_flag("--counters", prints_counters, "Print the last second's counts a delivery");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
@@ -88,7 +117,13 @@ int run_program(int argc, char** argv) {
       print_counters_per_delivery(counters, latencies.size());
     }
   }
-  model.stop_and_verify();
+  if (!fault.empty()) {
+    print_fault_effect(model, fault == "kill" ? DeliveryModel::Fault::kKill
+                                              : DeliveryModel::Fault::kRepeatedStall);
+  }
+  if (fault != "kill") {
+    model.stop_and_verify();
+  }
   return EXIT_SUCCESS;
 }
 
