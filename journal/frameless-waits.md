@@ -1,7 +1,5 @@
 # Waits and spawns without a coroutine frame
 
-> Not in the product. `experiments/frameless_waits/changes.patch` applies to 501e195. It has passed only part of the tests.
-
 ## Problem
 
 Each spawned task had a second frame that owned it, and each `Event::wait`, `Stream::receive` and `receive_frame` had a frame only to hold a loop
@@ -29,4 +27,4 @@ The callgrind step of `bench/counts`, with 2 nodes and 2,000 entries, one run ea
 That is 1.2% and 4.3%. The profile then showed two more frames, 66 allocations, for reading the block server's replies. They are removed too, but that step was not measured alone.
 Most remaining frames belong to the functions of `src/fs`.
 
-Not ported: the rewrite's `TaskSource` and `Semaphore`, which have no user yet, and send batching, which gained nothing. A pool of frames changed no rate (`delivery-cost.md`).
+`TaskSource` lets a transaction that finishes at once be a `Task` without a frame; its gain is the transaction's. Send batching is not ported, since it gained nothing. A pool of frames changed no rate (`delivery-cost.md`).

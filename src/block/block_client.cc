@@ -271,7 +271,9 @@ class NbdClient final : public BlockClient {
 
   // An error fails the client.
   Task<Status> receive_reply() {
-    const nbd::Reply reply = CO_TRY(co_await nbd::receive_struct<nbd::Reply>(*stream_));
+    co_await stream_->wait_for_input(sizeof(nbd::Reply));
+    const ByteSpan reply_bytes = CO_TRY(stream_->take_input(sizeof(nbd::Reply)));
+    const nbd::Reply reply = *nbd::decode_struct<nbd::Reply>(reply_bytes);
     has_received_ = true;
     if (reply.magic != nbd::kReplyMagic || reply.cookie > kPingCookie ||
         !sent_requests_[reply.cookie].request) {

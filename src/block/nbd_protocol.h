@@ -180,7 +180,8 @@ std::optional<T> decode_struct(ByteSpan bytes) {
 
 template <PackedStruct T>
 Task<Result<T>> receive_struct(Stream& stream) {
-  const ByteSpan bytes = CO_TRY(co_await stream.receive(sizeof(T)));
+  co_await stream.wait_for_input(sizeof(T));
+  const ByteSpan bytes = CO_TRY(stream.take_input(sizeof(T)));
   co_return *decode_struct<T>(bytes);
 }
 
@@ -193,7 +194,8 @@ inline Task<Result<Bytes>> receive_payload(Stream& stream, size_t length,
   payload.reserve(length);
   while (payload.size() < length) {
     const size_t part_bytes = std::min(kPartBytes, length - payload.size());
-    const ByteSpan part = CO_TRY(co_await stream.receive(part_bytes));
+    co_await stream.wait_for_input(part_bytes);
+    const ByteSpan part = CO_TRY(stream.take_input(part_bytes));
     append_bytes(payload, part);
     if (has_progressed != nullptr) {
       *has_progressed = true;

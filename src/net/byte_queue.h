@@ -23,12 +23,7 @@ class ByteQueue {
       begin_ = end_ = 0;
     }
     if (capacity_ - end_ < byte_count) {
-      // Moving no more bytes than were consumed keeps the amortized cost of a byte constant.
-      if (size() <= begin_ && size() + byte_count <= capacity_) {
-        move_bytes_to(storage_.get());
-      } else {
-        reallocate(std::max({2 * size(), size() + byte_count, kMinCapacity}));
-      }
+      make_room(byte_count);
     }
     return {storage_.get() + end_, capacity_ - end_};
   }
@@ -52,6 +47,15 @@ class ByteQueue {
   static constexpr size_t kMinCapacity = 32 * kKibibyte;
   // Holds the largest frame and the largest FUSE write, so that a series of them allocates once.
   static constexpr size_t kMaxRetainedCapacity = 2 * kMebibyte;
+
+  [[gnu::noinline]] void make_room(size_t byte_count) {
+    // Moving no more bytes than were consumed keeps the amortized cost of a byte constant.
+    if (size() <= begin_ && size() + byte_count <= capacity_) {
+      move_bytes_to(storage_.get());
+    } else {
+      reallocate(std::max({2 * size(), size() + byte_count, kMinCapacity}));
+    }
+  }
 
   void move_bytes_to(uint8_t* destination) {
     std::copy_n(get_bytes().data(), size(), destination);

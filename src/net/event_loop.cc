@@ -68,9 +68,9 @@ class PostQueue {
   void push(std::function<void()> function) {
     const std::lock_guard lock(mutex_);
     posted_.push_back(std::move(function));
-    is_empty_.store(false, std::memory_order_relaxed);
+    is_empty_ = false;
     // Written under the mutex, because running the function may lead to the loop's destruction.
-    if (std::exchange(is_loop_blocked_, false)) {
+    if (is_loop_blocked_.exchange(false)) {
       eventfd_write(wakeup_.get(), 1);
       wakeup_count.add();
     }
@@ -80,16 +80,18 @@ class PostQueue {
 
   // Returns whether the loop may block, in which case the next push wakes it.
   bool prepare_to_block() {
-    const std::lock_guard lock(mutex_);
-    is_loop_blocked_ = posted_.empty();
-    return is_loop_blocked_;
+    is_loop_blocked_ = true;
+    return is_empty_;
   }
 
   void run_functions() {
+    is_loop_blocked_.store(false, std::memory_order_relaxed);
+    if (empty()) {
+      return;
+    }
     {
       const std::lock_guard lock(mutex_);
-      is_loop_blocked_ = false;
-      is_empty_.store(true, std::memory_order_relaxed);
+      is_empty_ = true;
       running_.swap(posted_);
     }
     for (const auto& function : running_) {
@@ -104,7 +106,8 @@ class PostQueue {
   std::vector<std::function<void()>> running_;
   std::mutex mutex_;
   std::vector<std::function<void()>> posted_;  // Guarded by mutex_.
-  bool is_loop_blocked_ = false;               // Guarded by mutex_.
+  // Each side sets its flag and then reads the other, so one of them sees both.
+  std::atomic<bool> is_loop_blocked_ = false;
   std::atomic<bool> is_empty_ = true;
 };
 
@@ -231,8 +234,8 @@ void EventLoop::post(std::function<void()> function) {
   state_->post_queue.push(std::move(function));
 }
 
-std::unique_ptr<Poller::Watcher> EventLoop::watch_input(int fd) {
-  return std::make_unique<Poller::Watcher>(state_->poller, fd, EPOLLIN);
+std::unique_ptr<Poller::Watcher> EventLoop::watch_input(int fd, Poller::Trigger trigger) {
+  return std::make_unique<Poller::Watcher>(state_->poller, fd, EPOLLIN, trigger);
 }
 
 Task<int> EventLoop::wait_for_termination_signal() {

@@ -66,16 +66,28 @@ void send_frame(Stream& stream, uint16_t type, ByteSpan body, ByteSpan tail) {
   }
 }
 
-Task<Result<Frame>> receive_frame(Stream& stream) {
-  const ByteSpan header_bytes = CO_TRY(co_await stream.receive(sizeof(FrameHeader)));
-  const FrameHeader header = *ByteReader(header_bytes).read_struct<FrameHeader>();
-  if (header.payload_bytes > kMaxFramePayloadBytes) {
-    co_return make_error(
-        EPROTO, fmt::format("{} sent a frame of {} bytes; the limit is {}", stream.get_peer_name(),
-                            header.payload_bytes, kMaxFramePayloadBytes));
+bool FrameArrival::operator()() {
+  while (stream.poll_input(payload_bytes.value_or(sizeof(FrameHeader)))) {
+    Result<ByteSpan> bytes = stream.take_input(payload_bytes.value_or(sizeof(FrameHeader)));
+    if (!bytes) {
+      frame = tl::unexpected(std::move(bytes.error()));
+      return true;
+    }
+    if (payload_bytes) {
+      frame->payload = *bytes;
+      return true;
+    }
+    const FrameHeader header = *ByteReader(*bytes).read_struct<FrameHeader>();
+    if (header.payload_bytes > kMaxFramePayloadBytes) {
+      frame = make_error(
+          EPROTO, fmt::format("{} sent a frame of {} bytes; the limit is {}",
+                              stream.get_peer_name(), header.payload_bytes, kMaxFramePayloadBytes));
+      return true;
+    }
+    frame->type = header.type;
+    payload_bytes = header.payload_bytes;
   }
-  const ByteSpan payload = CO_TRY(co_await stream.receive(header.payload_bytes));
-  co_return Frame{header.type, payload};
+  return false;
 }
 
 Task<Result<std::unique_ptr<Stream>>> connect_to_service(Network& network, Endpoint endpoint,

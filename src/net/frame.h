@@ -16,9 +16,24 @@ struct Frame {
 // Sends one frame whose payload is `body` followed by `tail`, at most kMaxFramePayloadBytes.
 void send_frame(Stream& stream, uint16_t type, ByteSpan body, ByteSpan tail = {});
 
+// The condition that a whole frame has arrived, or that the stream has failed.
+struct FrameArrival {
+  Stream& stream;
+  std::optional<uint32_t> payload_bytes;  // Set once the header has been consumed.
+  Result<Frame> frame;
+
+  bool operator()();
+};
+
+struct FrameAwaiter : ConditionAwaiter<FrameArrival> {
+  Result<Frame> await_resume() { return std::move(get_condition().frame); }
+};
+
 // Fails with EPROTO for a payload above kMaxFramePayloadBytes. After a failure or a cancellation
 // the stream may be in the middle of a frame, so close it.
-Task<Result<Frame>> receive_frame(Stream& stream);
+inline FrameAwaiter receive_frame(Stream& stream) {
+  return {stream.get_input_queue().wait_for_condition(FrameArrival{stream})};
+}
 
 enum class Service : uint16_t { kMembership, kLock, kStatus };
 

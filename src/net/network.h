@@ -8,8 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "runtime/scheduler.h"
-#include "runtime/task.h"
+#include "runtime/wait.h"
 
 namespace tandemfs {
 
@@ -37,9 +36,20 @@ class Stream {
   // Waits until the send buffer holds at most `byte_count` bytes or the stream is closed.
   virtual Task<> wait_for_send_buffer(size_t byte_count) = 0;
 
-  // Waits for the next `byte_count` bytes and consumes them. The span is valid until the next
-  // call. Fails once the stream is closed and too few bytes remain.
-  virtual Task<Result<ByteSpan>> receive(size_t byte_count) = 0;
+  // Returns whether take_input(byte_count) has a result. If not, a change notifies the input queue.
+  virtual bool poll_input(size_t byte_count) = 0;
+  virtual WaitQueue& get_input_queue() = 0;
+  auto wait_for_input(size_t byte_count) {
+    return get_input_queue().wait_for_condition([=, this] { return poll_input(byte_count); });
+  }
+  // Consumes the next `byte_count` bytes, after poll_input has returned true. The span is valid
+  // until the next poll. Fails if the stream is closed and too few bytes remain.
+  virtual Result<ByteSpan> take_input(size_t byte_count) = 0;
+
+  Task<Result<ByteSpan>> receive(size_t byte_count) {
+    co_await wait_for_input(byte_count);
+    co_return take_input(byte_count);
+  }
 
   // Sends what is buffered as plain text, then performs the TLS-PSK handshake with the cluster
   // key, as the client if this end connected. Fails with EACCES if the keys differ.

@@ -33,8 +33,8 @@ class Socket final : Poller::DeferredOutput {
   bool is_writable() const { return is_writable_; }
   void schedule_flush() { poller_.schedule_flush(*this); }
 
-  // Waits until the socket may have become readable, or is closed.
-  WaitAwaiter wait_for_input() { return readers_.wait(); }
+  // Notified when the socket may have become readable, or is closed.
+  WaitQueue& get_input_queue() { return readers_; }
 
   // The errno value that ended the input, or 0. The end of the stream is ECONNRESET.
   int get_error() const { return error_; }

@@ -1,5 +1,6 @@
-// A Stream over TCP, in plain text until start_tls. Input is read only inside receive, so the
-// span that it returned cannot move, and a consumer that stops reading applies backpressure.
+// A Stream over TCP, in plain text until start_tls. Input is read only inside poll_input, so the
+// span that take_input returned cannot move, and a consumer that stops reading applies
+// backpressure.
 
 #include "net/socket_stream.h"
 
@@ -40,23 +41,31 @@ class SocketStream final : public Stream {
     }
   }
 
-  Task<Result<ByteSpan>> receive(size_t byte_count) override {
-    input_.trim_capacity(byte_count);
-    while (input_.size() < byte_count || !socket_.is_open()) {
-      if (failure_) {
-        co_return tl::unexpected(*failure_);
-      }
+  bool poll_input(size_t byte_count) override {
+    while (input_.size() < byte_count && !failure_) {
       if (bytes_since_suspension_ >= kMaxBytesWithoutSuspension) {
-        bytes_since_suspension_ = 0;
-        co_await sleep_until(Instant::min());
-      } else if (!read_input(byte_count - input_.size()) && !failure_) {
-        bytes_since_suspension_ = 0;
-        co_await socket_.wait_for_input();
+        socket_.schedule_flush();
+        return false;
       }
+      input_.trim_capacity(byte_count);
+      if (!read_input(byte_count - input_.size()) && !failure_) {
+        bytes_since_suspension_ = 0;
+        return false;
+      }
+    }
+    return true;
+  }
+
+  WaitQueue& get_input_queue() override { return socket_.get_input_queue(); }
+
+  Result<ByteSpan> take_input(size_t byte_count) override {
+    if (input_.size() < byte_count || !socket_.is_open()) {
+      CHECK(failure_);
+      return tl::unexpected(*failure_);
     }
     const ByteSpan bytes = input_.get_bytes().first(byte_count);
     input_.consume(byte_count);
-    co_return bytes;
+    return bytes;
   }
 
   Task<Status> start_tls() override {
@@ -77,7 +86,7 @@ class SocketStream final : public Stream {
         socket_.schedule_flush();
         co_return Status();
       } else {
-        co_await socket_.wait_for_input();
+        co_await socket_.get_input_queue().wait();
       }
     }
     close();
@@ -156,6 +165,10 @@ class SocketStream final : public Stream {
     }
     output_.trim_capacity();
     senders_.notify_all();
+    if (bytes_since_suspension_ >= kMaxBytesWithoutSuspension) {
+      bytes_since_suspension_ = 0;
+      socket_.get_input_queue().notify_all();
+    }
   }
 
   const TlsContext& tls_context_;

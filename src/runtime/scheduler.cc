@@ -2,12 +2,7 @@
 
 #include <utility>
 
-#include "base/check.h"
-
 namespace tandemfs {
-namespace {
-thread_local Scheduler* current_scheduler = nullptr;
-}  // namespace
 
 void Waiter::suspend(std::coroutine_handle<> suspended) {
   handle = suspended;
@@ -23,28 +18,25 @@ void Waiter::wake() {
   scheduler->ready_.push_back(*this);
 }
 
-Scheduler& Scheduler::get_current() {
-  CHECK(current_scheduler != nullptr);
-  return *current_scheduler;
-}
-
 Scheduler::Activation::Activation(Scheduler& scheduler)
-    : previous_(std::exchange(current_scheduler, &scheduler)) {}
+    : previous_(std::exchange(current_, &scheduler)) {}
 
-Scheduler::Activation::~Activation() { current_scheduler = previous_; }
+Scheduler::Activation::~Activation() { current_ = previous_; }
 
 void Scheduler::run_ready_coroutines() {
   const Activation activation(*this);
-  const Instant now = get_time();
-  while (!timers_.empty() && timers_.begin()->deadline <= now) {
+  iteration_time_ = get_time();
+  while (!timers_.empty() && timers_.begin()->deadline <= iteration_time_) {
     Waiter& waiter = *timers_.begin();
     waiter.timed_out = true;
     waiter.wake();
   }
   while (!ready_.empty()) {
-    const std::coroutine_handle<> handle = ready_.front().handle;
+    Waiter& waiter = ready_.front();
     ready_.pop_front();
-    handle.resume();
+    if (waiter.should_resume == nullptr || waiter.should_resume(waiter)) {
+      waiter.handle.resume();
+    }
   }
 }
 

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/check.h"
+
 namespace tandemfs {
 
 using Duration = std::chrono::nanoseconds;
@@ -27,6 +29,8 @@ struct Waiter : ListHook, boost::intrusive::set_base_hook<AutoUnlink> {
   std::coroutine_handle<> handle;
   Scheduler* scheduler = nullptr;
   Instant deadline = Instant::max();
+  // If set, the scheduler resumes the coroutine only if this returns true.
+  bool (*should_resume)(Waiter&) = nullptr;
   bool timed_out = false;
 
   // Registers the coroutine, and `deadline` if set, with the current scheduler.
@@ -49,11 +53,17 @@ class Scheduler {
   virtual ~Scheduler() = default;
 
   virtual Instant get_time() = 0;
+  // The time at which this loop iteration began, which needs no clock read. Never use it for a
+  // lease.
+  Instant get_iteration_time() const { return iteration_time_; }
   // Nanoseconds since the Unix epoch. May jump in either direction.
   virtual int64_t get_wall_time_ns() = 0;
   virtual uint64_t generate_random() = 0;
 
-  static Scheduler& get_current();
+  static Scheduler& get_current() {
+    CHECK(current_ != nullptr);
+    return *current_;
+  }
 
   // Makes a scheduler current on this thread for the lifetime of the object.
   class Activation {
@@ -75,11 +85,15 @@ class Scheduler {
  private:
   friend struct Waiter;
 
+  static constinit inline thread_local Scheduler* current_ = nullptr;
+
+  Instant iteration_time_;
   IntrusiveList<Waiter> ready_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
 };
 
 inline Instant get_time() { return Scheduler::get_current().get_time(); }
+inline Instant get_iteration_time() { return Scheduler::get_current().get_iteration_time(); }
 inline int64_t get_wall_time_ns() { return Scheduler::get_current().get_wall_time_ns(); }
 inline uint64_t generate_random() { return Scheduler::get_current().generate_random(); }
 

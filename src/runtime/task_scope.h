@@ -38,29 +38,23 @@ class TaskScope {
   }
 
  private:
-  struct Member : ListHook {
-    virtual ~Member() = default;
-    virtual void cancel() = 0;
-  };
-  struct SpawnedTask;
+  friend class detail::SpawnedTask;
 
-  static SpawnedTask run_spawned_task(TaskScope& scope, Task<> task);
-
-  IntrusiveList<Member> members_;
+  IntrusiveList<detail::ScopeMember> members_;
   WaitQueue idle_waiters_;
   size_t spawned_count_ = 0;
   bool closed_ = false;
 };
 
 template <typename T>
-class [[nodiscard]] TaskScope::RunAwaiter final : Member {
+class [[nodiscard]] TaskScope::RunAwaiter final : detail::ScopeMember {
  public:
   using Value = std::conditional_t<std::is_void_v<T>, std::monostate, T>;
 
   RunAwaiter(TaskScope& scope, Task<T> task)
       : scope_(scope), task_(scope.closed_ ? Task<T>() : std::move(task)) {}
 
-  bool await_ready() const noexcept { return !task_; }
+  bool await_ready() const noexcept { return !task_ || task_.await_ready(); }
   std::coroutine_handle<> await_suspend(std::coroutine_handle<> handle) {
     waiter_.suspend(handle);
     scope_.members_.push_back(*this);

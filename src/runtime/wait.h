@@ -28,6 +28,42 @@ class [[nodiscard]] WaitAwaiter {
   Waiter waiter_;
 };
 
+// Waits in `queue` until `condition` returns true or `deadline` passes, and evaluates to the last
+// result of `condition`. The scheduler tests it after each notification, so no frame is needed.
+template <typename Condition>
+class [[nodiscard]] ConditionAwaiter : Waiter {
+ public:
+  ConditionAwaiter(IntrusiveList<Waiter>& queue, Condition condition, Instant wait_deadline)
+      : queue_(queue), condition_(std::move(condition)) {
+    deadline = wait_deadline;
+  }
+
+  bool await_ready() { return is_true_ = condition_(); }
+  void await_suspend(std::coroutine_handle<> suspended) {
+    should_resume = test_condition;
+    suspend(suspended);
+    queue_.push_back(*this);
+  }
+  bool await_resume() const noexcept { return is_true_; }
+
+ protected:
+  Condition& get_condition() { return condition_; }
+
+ private:
+  static bool test_condition(Waiter& waiter) {
+    auto& self = static_cast<ConditionAwaiter&>(waiter);
+    if (self.await_ready() || self.timed_out) {
+      return true;
+    }
+    self.await_suspend(self.handle);
+    return false;
+  }
+
+  IntrusiveList<Waiter>& queue_;
+  Condition condition_;
+  bool is_true_ = false;
+};
+
 inline WaitAwaiter sleep_until(Instant deadline) { return {nullptr, deadline}; }
 inline WaitAwaiter sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
 
@@ -37,6 +73,11 @@ class WaitQueue {
   WaitAwaiter wait() { return {&waiters_, Instant::max()}; }
   WaitAwaiter wait_until(Instant deadline) { return {&waiters_, deadline}; }
   WaitAwaiter wait_for(Duration timeout) { return wait_until(get_time() + timeout); }
+  template <typename Condition>
+  ConditionAwaiter<Condition> wait_for_condition(Condition condition,
+                                                 Instant deadline = Instant::max()) {
+    return {waiters_, std::move(condition), deadline};
+  }
 
   void notify_all() {
     while (!waiters_.empty()) {
@@ -59,11 +100,9 @@ class Event {
   void reset() { is_set_ = false; }
   bool is_set() const { return is_set_; }
 
-  // Returns whether the flag is set, which is false only after `deadline`.
-  Task<bool> wait(Instant deadline = Instant::max()) {
-    while (!is_set_ && co_await waiters_.wait_until(deadline)) {
-    }
-    co_return is_set_;
+  // Evaluates to whether the flag is set, which is false only after `deadline`.
+  auto wait(Instant deadline = Instant::max()) {
+    return waiters_.wait_for_condition([this] { return is_set_; }, deadline);
   }
 
  private:

@@ -60,18 +60,19 @@ Bytes SimulatedStream::consume_received_bytes(size_t byte_count) {
   return bytes;
 }
 
-Task<Result<ByteSpan>> SimulatedStream::receive(size_t byte_count) {
+bool SimulatedStream::poll_input(size_t byte_count) {
   CHECK(socket_->receivers.empty());
   last_received_ = Bytes();
   notify_peer_senders();
-  while (!socket_->is_closed && !socket_->is_peer_closed && socket_->received_bytes < byte_count) {
-    co_await socket_->receivers.wait();
-  }
+  return socket_->is_closed || socket_->is_peer_closed || socket_->received_bytes >= byte_count;
+}
+
+Result<ByteSpan> SimulatedStream::take_input(size_t byte_count) {
   if (socket_->is_closed || socket_->received_bytes < byte_count) {
-    co_return make_error(ECONNRESET, "connection to " + socket_->peer_host + " is closed");
+    return make_error(ECONNRESET, "connection to " + socket_->peer_host + " is closed");
   }
   last_received_ = consume_received_bytes(byte_count);
-  co_return ByteSpan(last_received_);
+  return ByteSpan(last_received_);
 }
 
 Task<Status> SimulatedStream::start_tls() {

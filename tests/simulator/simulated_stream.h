@@ -40,7 +40,9 @@ class SimulatedStream final : public Stream {
 
   void send(ByteSpan bytes) override;
   Task<> wait_for_send_buffer(size_t byte_count) override;
-  Task<Result<ByteSpan>> receive(size_t byte_count) override;
+  bool poll_input(size_t byte_count) override;
+  WaitQueue& get_input_queue() override { return socket_->receivers; }
+  Result<ByteSpan> take_input(size_t byte_count) override;
   Task<Status> start_tls() override;
   void close() override { network_.close_socket(socket_); }
   std::string get_peer_name() const override { return socket_->peer_host; }

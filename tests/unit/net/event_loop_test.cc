@@ -108,7 +108,7 @@ TEST_F(EventLoopTest, RunsFunctionsFromOtherThreadsInOrder) {
       });
     });
   }
-  loop_.run(completion.wait());
+  loop_.run(make_task(completion.wait()));
   EXPECT_EQ(std::ranges::count(counts, kFunctionsPerThread), counts.size());
 }
 

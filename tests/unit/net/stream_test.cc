@@ -79,11 +79,11 @@ TEST_P(TransportTest, BatchOfFramesCostsOneSendAndOneRecv) {
     send_frame(*client_, type, as_byte_span("body"), as_byte_span("tail"));
   }
   for (uint16_t type = 0; type < 100; ++type) {
-    const Frame frame = loop_.run(receive_frame(*server_)).value();
+    const Frame frame = loop_.run(make_task(receive_frame(*server_))).value();
     EXPECT_EQ(frame.type, type);
     EXPECT_EQ(as_string_view(frame.payload), "bodytail");
   }
-  EXPECT_FALSE(loop_.run(run_with_timeout(receive_frame(*server_), 1ms)));
+  EXPECT_FALSE(loop_.run(run_with_timeout(make_task(receive_frame(*server_)), 1ms)));
   EXPECT_EQ(get_counter("net.send_calls") - initial_sends, 1);
   EXPECT_EQ(get_counter("net.recv_calls") - initial_receives, 1);
 }
@@ -98,7 +98,7 @@ TEST_P(TransportTest, ReassemblesFrameThatArrivesByteByByte) {
   const Scheduler::Activation activation(loop_);
   TaskScope scope;
   scope.spawn(send_slowly(*client_));
-  const Frame frame = loop_.run(receive_frame(*server_)).value();
+  const Frame frame = loop_.run(make_task(receive_frame(*server_))).value();
   EXPECT_EQ(frame.type, 9);
   EXPECT_EQ(as_string_view(frame.payload), "ok");
 }
@@ -106,8 +106,9 @@ TEST_P(TransportTest, ReassemblesFrameThatArrivesByteByByte) {
 TEST_P(TransportTest, AcceptsLargestFrameAndRejectsLargerOne) {
   send_frame(*client_, 1, Bytes(kMaxFramePayloadBytes));
   client_->send(get_struct_bytes(uint64_t{kMaxFramePayloadBytes + 1}));
-  EXPECT_EQ(loop_.run(receive_frame(*server_)).value().payload.size(), kMaxFramePayloadBytes);
-  const Result<Frame> frame = loop_.run(receive_frame(*server_));
+  EXPECT_EQ(loop_.run(make_task(receive_frame(*server_))).value().payload.size(),
+            kMaxFramePayloadBytes);
+  const Result<Frame> frame = loop_.run(make_task(receive_frame(*server_)));
   ASSERT_FALSE(frame);
   EXPECT_EQ(frame.error().code, EPROTO);
   EXPECT_THAT(frame.error().message, HasSubstr("1048577"));

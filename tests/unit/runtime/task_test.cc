@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -143,12 +144,97 @@ TEST_F(TaskTest, TimeoutCancelsOnlySlowTask) {
   EXPECT_FALSE(scheduler_.get_next_deadline());
 }
 
+TEST_F(TaskTest, ConditionIsTestedAfterEachNotificationAndKeepsItsDeadline) {
+  int value = 0;
+  std::optional<bool> met_result;
+  std::optional<bool> unmet_result;
+  const Instant deadline = get_time() + 2ms;
+  scope_.spawn(store_result(
+      make_task(queue_.wait_for_condition([&] { return value == 2; }, deadline)), met_result));
+  scope_.spawn(store_result(
+      make_task(queue_.wait_for_condition([&] { return value == 3; }, deadline)), unmet_result));
+  scheduler_.run_ready_coroutines();
+  for (value = 1; value <= 2; ++value) {
+    EXPECT_EQ(met_result, std::nullopt);
+    queue_.notify_all();
+    scheduler_.run_ready_coroutines();
+  }
+  value = 0;
+  EXPECT_EQ(met_result, true);
+  EXPECT_EQ(unmet_result, std::nullopt);
+  scheduler_.advance_time(2ms);
+  EXPECT_EQ(unmet_result, false);
+  EXPECT_TRUE(queue_.empty());
+}
+
+TEST_F(TaskTest, InlineSpawnRunsUpToItsFirstSuspension) {
+  int step = 0;
+  const auto run_steps = [&]() -> Task<> {
+    step = 1;
+    co_await queue_.wait();
+    step = 2;
+  };
+  scope_.spawn_inline(run_steps());
+  EXPECT_EQ(step, 1);
+  queue_.notify_all();
+  scheduler_.run_ready_coroutines();
+  EXPECT_EQ(step, 2);
+  EXPECT_EQ(scope_.get_task_count(), 0);
+}
+
+struct ManualSource final : TaskSource<int> {
+  bool try_complete() override { return result.has_value(); }
+  std::coroutine_handle<> wait_for_completion(std::coroutine_handle<> handle) override {
+    continuation = handle;
+    return std::noop_coroutine();
+  }
+  int take_result() override { return result.value(); }
+  void destroy() override { ++destruction_count; }
+
+  std::optional<int> result;
+  std::coroutine_handle<> continuation;
+  int destruction_count = 0;
+};
+
+TEST_F(TaskTest, SourceSuspendsOnlyWithoutAResultAndIsDestroyedOnce) {
+  std::array<ManualSource, 3> sources;
+  std::array<int, 3> results{};
+  sources[0].result = 1;
+  for (size_t index = 0; index < sources.size(); ++index) {
+    scope_.spawn(store_result(Task<int>(sources[index]), results[index]));
+  }
+  scheduler_.run_ready_coroutines();
+  EXPECT_FALSE(sources[0].continuation);
+  sources[1].result = 2;
+  sources[1].continuation.resume();
+  scope_.close();
+  EXPECT_EQ(results, (std::array{1, 2, 0}));
+  EXPECT_EQ(std::ranges::count(sources, 1, &ManualSource::destruction_count), sources.size());
+}
+
+TEST_F(TaskTest, SemaphoreGrantsInOrderAndSkipsCancelledRequests) {
+  Semaphore semaphore(1);
+  std::array<std::optional<Semaphore::Permit>, 4> permits;
+  for (auto& permit : permits) {
+    permit.emplace(semaphore);
+  }
+  const auto is_granted = [&](size_t index) {
+    return permits[index]->wait_for_grant().await_ready();
+  };
+  EXPECT_TRUE(is_granted(0));
+  permits[1].reset();
+  EXPECT_FALSE(is_granted(2));
+  permits[0].reset();
+  EXPECT_TRUE(is_granted(2));
+  EXPECT_FALSE(is_granted(3));
+}
+
 TEST_F(TaskTest, EventReportsDeadlineAndFlag) {
   Event event;
   bool early_result = true;
   bool late_result = false;
-  scope_.spawn(store_result(event.wait(get_time() + 1ms), early_result));
-  scope_.spawn(store_result(event.wait(get_time() + 1s), late_result));
+  scope_.spawn(store_result(make_task(event.wait(get_time() + 1ms)), early_result));
+  scope_.spawn(store_result(make_task(event.wait(get_time() + 1s)), late_result));
   scheduler_.run_ready_coroutines();
   scheduler_.advance_time(1ms);
   event.set();
