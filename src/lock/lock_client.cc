@@ -34,12 +34,6 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   }
   ~ClusterLockClient() override { close(); }
 
-  Task<LockGuard> acquire(ResourceId resource, LockMode mode) override {
-    return table_.acquire(resource, mode);
-  }
-  Task<LockGuard> acquire_unless_overwritten(ResourceId resource, std::string_view key) override {
-    return table_.acquire(resource, LockMode::kExclusive, key);
-  }
   LockGuard try_acquire(ResourceId resource, LockMode mode) override {
     return table_.try_acquire(resource, mode);
   }
@@ -85,6 +79,8 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   }
 
  private:
+  NodeLockTable& get_table() override { return table_; }
+
   Task<> follow_views() {
     while (true) {
       apply_view(views_.get_view());
@@ -125,7 +121,7 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
         table_.detach_shard(index);
         file_locks_.detach_shard(index);
       } else if (file_locks_.attach_shard(index, *stream, shard.epoch)) {
-        table_.attach_shard(index, *stream, shard.epoch);
+        table_.attach_shard(index, *stream, shard);
         file_locks_.repeat_requests(index);
       }
     }

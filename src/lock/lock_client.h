@@ -61,27 +61,45 @@ class LockOwner {
 // need the lock. Such a waiter can also be absorbed by an earlier grant, or without reason.
 inline constexpr std::string_view kRetryKey = "retry";
 
+class LockClient;
 class LockEntry;
 class NodeFileLocks;
+class NodeLockTable;
+
+// The part of a LockEntry that a guard uses inline.
+struct GuardedState {
+  // The value of `use_epoch` while anything waits for the lock to become idle.
+  static constexpr uint32_t kNoUseEpoch = 0;
+
+  uint32_t guard_count = 0;
+  // See NodeLockTable::try_acquire.
+  uint32_t use_epoch = kNoUseEpoch;
+  LockCache cache;
+};
 
 // A local hold on a cluster lock. Guards exclude each other on one node as their modes do
 // between nodes, and the lock cannot leave the node while a guard exists.
 class LockGuard {
  public:
   LockGuard() = default;
-  LockGuard(LockEntry* entry, LockMode mode) : entry_(entry), mode_(mode) {}
+  LockGuard(GuardedState* state, LockMode mode) : state_(state), mode_(mode) {}
   LockGuard(LockGuard&& other) noexcept
-      : entry_(std::exchange(other.entry_, nullptr)), mode_(other.mode_) {}
+      : state_(std::exchange(other.state_, nullptr)), mode_(other.mode_) {}
   LockGuard& operator=(LockGuard other) noexcept {
-    std::swap(entry_, other.entry_);
+    std::swap(state_, other.state_);
     std::swap(mode_, other.mode_);
     return *this;
   }
-  ~LockGuard();
+  ~LockGuard() {
+    if (state_ != nullptr && --state_->guard_count == 0 &&
+        state_->use_epoch == GuardedState::kNoUseEpoch) {
+      advance_idle_entry();
+    }
+  }
 
-  explicit operator bool() const { return entry_ != nullptr; }
+  explicit operator bool() const { return state_ != nullptr; }
   LockMode get_mode() const { return mode_; }
-  LockCache& get_cache() const;
+  LockCache& get_cache() const { return state_->cache; }
 
   // Whether the node has kExclusive and no other node holds the lock, even in kReference.
   bool is_sole_holder() const;
@@ -127,8 +145,49 @@ class LockGuard {
   void request_contention_notice() const;
 
  private:
-  LockEntry* entry_ = nullptr;
+  LockEntry& get_entry() const;
+  void advance_idle_entry() const;
+
+  GuardedState* state_ = nullptr;
   LockMode mode_ = LockMode::kNone;
+};
+
+// An element of a lock's local queue, until it is given `guard` or is absorbed.
+struct LocalWaiter : ListHook {
+  void wake_caller() {
+    if (caller.handle) {
+      caller.wake();
+    }
+  }
+
+  LockMode mode = LockMode::kNone;
+  // It waited for the current grant, and so goes before a revocation.
+  bool has_turn = false;
+  // It was waiting when the outstanding request was sent with its `overwrite_key`.
+  bool is_absorbable = false;
+  std::string_view overwrite_key;
+  LockGuard guard;
+  Waiter caller;
+};
+
+// LockClient::acquire, or acquire_unless_overwritten, without a coroutine frame. Construction
+// queues the request and destruction cancels it. Await it at most once.
+class [[nodiscard]] LockRequest {
+ public:
+  LockRequest(LockClient& client, ResourceId resource, LockMode mode,
+              std::string_view overwrite_key = {});
+  LockRequest(const LockRequest&) = delete;
+  LockRequest& operator=(const LockRequest&) = delete;
+  ~LockRequest();
+
+  bool await_ready() const noexcept { return !waiter_.is_linked(); }
+  void await_suspend(std::coroutine_handle<> handle);
+  LockGuard await_resume();
+
+ private:
+  LockEntry* entry_ = nullptr;  // Valid while `waiter_` is linked.
+  LocalWaiter waiter_;
+  Instant suspension_time_;
 };
 
 // The cluster locks of one admission. A lock stays cached until it is revoked or evicted. Calls
@@ -149,12 +208,17 @@ class LockClient {
 
   // Waits in FIFO order. A grant is used by the requests that waited for it before the node
   // honours a revocation.
-  virtual Task<LockGuard> acquire(ResourceId resource, LockMode mode) = 0;
+  LockRequest request_lock(ResourceId resource, LockMode mode,
+                           std::string_view overwrite_key = {}) {
+    return {*this, resource, mode, overwrite_key};
+  }
+  // The same as a Task, which queues the request only when it is awaited.
+  Task<LockGuard> acquire(ResourceId resource, LockMode mode);
   // Acquires kExclusive in order to overwrite the item `key`, of at most 512 bytes. Returns an
   // empty guard instead if another node was granted the lock during the call, has called
   // record_overwrite with that key, and has made its change durable. The caller's write is then
   // absorbed: it counts as made just before that one.
-  virtual Task<LockGuard> acquire_unless_overwritten(ResourceId resource, std::string_view key) = 0;
+  Task<LockGuard> acquire_unless_overwritten(ResourceId resource, std::string_view key);
   // Returns an empty guard unless the lock is cached, not being revoked and locally available.
   virtual LockGuard try_acquire(ResourceId resource, LockMode mode) = 0;
   // Requests the lock into the cache without holding it.
@@ -199,6 +263,11 @@ class LockClient {
   // Stops all communication and all calls of the LockOwner. Guards may be destroyed afterwards,
   // but before the client.
   virtual void close() = 0;
+
+ private:
+  friend class LockRequest;
+
+  virtual NodeLockTable& get_table() = 0;
 };
 
 // Waits until every lock server that the tracked view lists as live has answered a ping. A node

@@ -79,23 +79,24 @@ void NodeLockTable::send_request(LockEntry& entry) {
                as_byte_span(key));
 }
 
-void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, uint32_t epoch) {
+void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, ShardEntry owner) {
   Shard& shard = shards_[shard_index];
-  if (shard.stream == &stream && shard.epoch == epoch) {
+  if (shard.stream == &stream && shard.epoch == owner.epoch) {
     return;
   }
   shard.stream = &stream;
-  shard.epoch = epoch;
+  shard.epoch = owner.epoch;
+  shard.server_id = owner.lock_server;
   send_report(shard_index);
   std::vector<LockEntry*> revoked_entries;
-  for (const auto& [resource, entry] : shard.entries) {
-    entry->server_has_value = false;
+  for (LockEntry& entry : shard.entries) {
+    entry.server_has_value = false;
     // The server forgets the revocation too, so an answer to it could cross a grant.
-    if (std::exchange(entry->revoking_mode, LockMode::kNone) != LockMode::kNone) {
-      revoked_entries.push_back(entry.get());
+    if (std::exchange(entry.revoking_mode, LockMode::kNone) != LockMode::kNone) {
+      revoked_entries.push_back(&entry);
     }
-    if (entry->has_request()) {
-      send_request(*entry);
+    if (entry.has_request()) {
+      send_request(entry);
     }
   }
   for (const auto& [key, query] : shard.queries) {
@@ -120,9 +121,9 @@ void NodeLockTable::send_report(uint32_t shard_index) {
       send_holds(/*is_last_frame=*/false);
     }
   };
-  for (const auto& [resource, entry] : shard.entries) {
-    if (entry->mode != LockMode::kNone) {
-      append_hold(resource, entry->mode);
+  for (const LockEntry& entry : shard.entries) {
+    if (entry.mode != LockMode::kNone) {
+      append_hold(entry.resource, entry.mode);
     }
   }
   for (const ResourceId resource : shard.references) {
@@ -212,9 +213,11 @@ Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
   entry->is_sole_holder = is_exclusive && message.is_sole_holder != 0;
   entry->was_contended = message.was_contended != 0;
   entry->waiting_writer_count = message.waiting_writer_count;
-  assign_turns(*entry);
   mark_recently_used(*entry);
-  advance_entry(*entry);
+  if (entry->has_pending_step()) {
+    assign_turns(*entry);
+    advance_entry(*entry);
+  }
   return {};
 }
 
@@ -228,7 +231,7 @@ Status NodeLockTable::handle_absorption(ResourceId resource) {
       [](const LocalWaiter& waiter) {
         return waiter.is_absorbable || waiter.overwrite_key == kRetryKey;
       },
-      [](LocalWaiter* waiter) { waiter->wakeup.notify_all(); });
+      [](LocalWaiter* waiter) { waiter->wake_caller(); });
   advance_entry(*entry);
   return {};
 }

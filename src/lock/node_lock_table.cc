@@ -5,14 +5,15 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "base/planted_bug.h"
-#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 namespace {
 
 // The releases of one batch share system calls, and their write-backs share a journal flush.
 constexpr size_t kMaxEvictionBatchSize = 64;
-// Each request examines all of them.
+// The resolution of the LRU order.
+constexpr size_t kUseEpochsPerCache = 16;
+// Of one server, to which each request examines all of them.
 constexpr size_t kMaxDeferredReturnCount = 64;
 
 Counter sent_requests("lock.client.requests");
@@ -20,28 +21,6 @@ Counter sent_releases("lock.client.releases");
 Counter sent_values("lock.client.sent_values");
 Counter write_backs("lock.client.write_backs");
 Counter evictions("lock.client.evictions");
-LatencyHistogram wait_latency("lock.client.wait");
-
-// Takes a waiter that was cancelled before it was chosen out of the queue. One that is cancelled
-// later already owns a guard, whose destructor passes the turn on.
-struct QueuedWaiter : LocalWaiter {
-  QueuedWaiter(LockEntry& queue_entry, LockMode required_mode, std::string_view key)
-      : entry(queue_entry) {
-    overwrite_key = key;
-    mode = required_mode;
-    entry.waiters.push_back(*this);
-  }
-  QueuedWaiter(const QueuedWaiter&) = delete;
-  QueuedWaiter& operator=(const QueuedWaiter&) = delete;
-  ~QueuedWaiter() {
-    if (is_linked()) {
-      unlink();
-      entry.table.advance_entry(entry);
-    }
-  }
-
-  LockEntry& entry;
-};
 
 }  // namespace
 
@@ -52,24 +31,21 @@ NodeLockTable::NodeLockTable(LockOwner& owner, LockClient::Options options)
 
 void NodeLockTable::close() {
   is_closed_ = true;
+  start_use_epoch();
   tasks_.close();
 }
 
-LockEntry* NodeLockTable::find_entry(ResourceId resource) const {
-  const auto& entries = shards_[get_shard_index(resource)].entries;
-  const auto found = entries.find(resource);
-  return found == entries.end() ? nullptr : found->second.get();
-}
-
 LockEntry& NodeLockTable::find_or_create_entry(ResourceId resource) {
-  Shard& shard = get_shard(resource);
-  std::unique_ptr<LockEntry>& entry = shard.entries[resource];
-  if (!entry) {
-    const bool is_reference = shard.references.erase(resource) != 0;
-    entry = std::make_unique<LockEntry>(*this, resource,
-                                        is_reference ? LockMode::kReference : LockMode::kNone);
+  if (LockEntry* entry = find_entry(resource)) {
+    return *entry;
   }
-  return *entry;
+  LockEntry& entry = entries_.create_entry(*this, resource);
+  Shard& shard = shards_[entry.shard_index];
+  shard.entries.push_back(entry);
+  if (!shard.references.empty() && shard.references.erase(resource) != 0) {
+    entry.mode = LockMode::kReference;
+  }
+  return entry;
 }
 
 void NodeLockTable::erase_entry_if_idle(LockEntry& entry) {
@@ -78,37 +54,22 @@ void NodeLockTable::erase_entry_if_idle(LockEntry& entry) {
     return;
   }
   CHECK(entry.guard_count == 0 && entry.waiters.empty());
-  const ResourceId resource = entry.resource;
-  Shard& shard = get_shard(resource);
   if (entry.mode == LockMode::kReference) {
-    shard.references.insert(resource);
+    shards_[entry.shard_index].references.insert(entry.resource);
   }
-  shard.entries.erase(resource);
+  entries_.erase_entry(entry);
 }
 
-LockGuard NodeLockTable::try_acquire(ResourceId resource, LockMode mode) {
+LockGuard NodeLockTable::try_acquire_in_new_epoch(LockEntry& entry, LockMode mode) {
   CHECK(mode > LockMode::kReference);
-  LockEntry* entry = find_entry(resource);
-  if (entry == nullptr || entry->is_contended() || !entry->permits_guard(mode) || is_closed_) {
+  if (entry.is_contended() || is_closed_) {
     return {};
   }
-  mark_recently_used(*entry);
-  return entry->create_guard(mode);
-}
-
-Task<LockGuard> NodeLockTable::acquire(ResourceId resource, LockMode mode,
-                                       std::string_view overwrite_key) {
-  if (LockGuard guard = try_acquire(resource, mode)) {
-    co_return guard;
+  mark_recently_used(entry);
+  if (!entry.has_pending_step()) {
+    entry.use_epoch = use_epoch_;
   }
-  QueuedWaiter waiter(find_or_create_entry(resource), mode, overwrite_key);
-  advance_entry(waiter.entry);
-  if (!waiter.guard) {
-    const Instant start_time = get_time();
-    co_await waiter.wakeup.wait();
-    wait_latency.record(get_time() - start_time);
-  }
-  co_return std::move(waiter.guard);
+  return entry.create_guard(mode);
 }
 
 void NodeLockTable::prefetch(ResourceId resource, LockMode mode, bool accepts_exclusive) {
@@ -133,7 +94,10 @@ LockMode NodeLockTable::get_cached_mode(ResourceId resource) const {
 }
 
 void NodeLockTable::notify_dereferenced(ResourceId resource) {
-  if (is_closed_ || get_cached_mode(resource) == LockMode::kNone) {
+  const LockEntry* found = find_entry(resource);
+  if (is_closed_ ||
+      (found != nullptr ? found->mode != LockMode::kReference && !found->has_sole_holder_notice
+                        : !get_shard(resource).references.contains(resource))) {
     return;
   }
   LockEntry& entry = find_or_create_entry(resource);
@@ -145,10 +109,15 @@ void NodeLockTable::notify_dereferenced(ResourceId resource) {
 }
 
 void NodeLockTable::advance_entry(LockEntry& entry) {
+  entry.use_epoch = LockEntry::kNoUseEpoch;
   if (is_closed_ || entry.is_writing_back) {
     return;
   }
   admit_waiters(entry);
+  if (!entry.has_pending_step()) {
+    erase_entry_if_idle(entry);
+    return;
+  }
   // A demotion to kShared can be followed by a second one, for a kSharedWrite waiter.
   while (const std::optional<LockMode> retained_mode = choose_demotion(entry)) {
     if (entry.mode == LockMode::kExclusive && owner_.is_dirty(entry.resource) &&
@@ -197,7 +166,7 @@ void NodeLockTable::admit_waiters(LockEntry& entry) {
     entry.waiters.pop_front();
     mark_recently_used(entry);
     waiter.guard = entry.create_guard(waiter.mode);
-    waiter.wakeup.notify_all();
+    waiter.wake_caller();
   }
 }
 
@@ -260,10 +229,11 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
     entry.server_has_value = true;
     sent_values.add();
   }
-  if (const std::string key = std::exchange(entry.overwritten_key, {});
-      !key.empty() && entry.is_revoked()) {
-    send_message(LockFrameType::kOverwrite, {.resource = entry.resource}, as_byte_span(key));
+  if (!entry.overwritten_key.empty() && entry.is_revoked()) {
+    send_message(LockFrameType::kOverwrite, {.resource = entry.resource},
+                 as_byte_span(entry.overwritten_key));
   }
+  entry.overwritten_key.clear();
   sent_releases.add();
   send_message(LockFrameType::kRelease, {.resource = entry.resource, .mode = retained_mode}, value);
   entry.mode = retained_mode;
@@ -277,7 +247,7 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
     }
     entry.is_evicted = false;
     entry.returns_when_idle = false;
-    entry.is_return_deferred = false;
+    entry.deferred_return_hook.unlink();
     if (entry.is_linked()) {
       lru_list_.erase(lru_list_.iterator_to(entry));
     }
@@ -292,36 +262,30 @@ void NodeLockTable::request_mode(LockEntry& entry, LockMode mode) {
   sent_requests.add();
   entry.requested_mode = mode;
   send_request(entry);
-  return_deferred_locks(get_shard(entry.resource).stream);
+  return_deferred_locks(shards_[entry.shard_index].server_id);
 }
 
 void NodeLockTable::defer_return(LockEntry& entry) {
-  if (deferred_returns_.size() >= kMaxDeferredReturnCount) {
-    entry.returns_when_idle = true;
-  } else if (!entry.is_return_deferred) {
-    entry.is_return_deferred = true;
-    deferred_returns_.push_back(entry.resource);
+  auto& deferred_returns = deferred_returns_[shards_[entry.shard_index].server_id];
+  if (deferred_returns.size() >= kMaxDeferredReturnCount) {
+    entry.return_when_idle();
+  } else if (!entry.deferred_return_hook.is_linked()) {
+    deferred_returns.push_back(entry);
   }
 }
 
 // Passes over the entries that are in use, so that no step below can send another request.
-void NodeLockTable::return_deferred_locks(const Stream* stream) {
-  std::erase_if(deferred_returns_, [&](ResourceId resource) {
-    if (get_shard(resource).stream != stream) {
-      return false;
+void NodeLockTable::return_deferred_locks(uint32_t server_id) {
+  auto& deferred_returns = deferred_returns_[server_id];
+  for (auto next = deferred_returns.begin(); next != deferred_returns.end();) {
+    LockEntry& entry = *next++;
+    if (entry.guard_count == 0 && !entry.is_contended() && !entry.has_request() &&
+        !owner_.is_dirty(entry.resource)) {
+      entry.deferred_return_hook.unlink();
+      entry.return_when_idle();
+      advance_entry(entry);
     }
-    LockEntry* entry = find_entry(resource);
-    if (entry == nullptr || !entry->is_return_deferred) {
-      return true;
-    }
-    if (entry->guard_count > 0 || entry->is_contended() || entry->has_request() ||
-        owner_.is_dirty(resource)) {
-      return false;
-    }
-    entry->returns_when_idle = true;
-    advance_entry(*entry);
-    return true;
-  });
+  }
 }
 
 // The reason for leaving kExclusive is evaluated again afterwards: a report may have cancelled
@@ -348,6 +312,10 @@ void NodeLockTable::mark_recently_used(LockEntry& entry) {
   }
   entry.is_evicted = false;
   lru_list_.push_back(entry);
+  if (++epoch_insertion_count_ > options_.max_cached_locks / kUseEpochsPerCache) {
+    epoch_insertion_count_ = 0;
+    start_use_epoch();
+  }
   if (lru_list_.size() > options_.max_cached_locks) {
     eviction_wakeup_.notify_all();
   }

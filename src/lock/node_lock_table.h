@@ -15,10 +15,9 @@
 // - The state changes whether or not a shard is attached to a connection. What could not be sent,
 //   or was lost, is superseded by the report that starts the next attachment.
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "lock/lock_entry.h"
+#include "lock/lock_entry_index.h"
 #include "lock/value_versions.h"
 #include "runtime/task_scope.h"
 
@@ -29,8 +28,15 @@ class NodeLockTable {
   NodeLockTable(LockOwner& owner, LockClient::Options options);
 
   // As in LockClient.
-  Task<LockGuard> acquire(ResourceId resource, LockMode mode, std::string_view overwrite_key = {});
-  LockGuard try_acquire(ResourceId resource, LockMode mode);
+  // An entry with the current use epoch has no pending step and is near the end of the LRU list.
+  LockGuard try_acquire(ResourceId resource, LockMode mode) {
+    LockEntry* entry = find_entry(resource);
+    if (entry == nullptr || !entry->permits_guard(mode)) {
+      return {};
+    }
+    return entry->use_epoch == use_epoch_ ? entry->create_guard(mode)
+                                          : try_acquire_in_new_epoch(*entry, mode);
+  }
   void prefetch(ResourceId resource, LockMode mode, bool accepts_exclusive = false);
   LockMode get_cached_mode(ResourceId resource) const;
   Task<SharedBytes> read_snapshot(ResourceId resource);
@@ -43,8 +49,8 @@ class NodeLockTable {
   void close();
 
   // Reports the shard on `stream` and repeats its requests, unless it is already attached to that
-  // stream in `epoch`. The shard's messages use the stream until detach_shard.
-  void attach_shard(uint32_t shard_index, Stream& stream, uint32_t epoch);
+  // stream in the epoch of `owner`. The shard's messages use the stream until detach_shard.
+  void attach_shard(uint32_t shard_index, Stream& stream, ShardEntry owner);
   void detach_shard(uint32_t shard_index) { shards_[shard_index].stream = nullptr; }
   const Stream* get_shard_stream(uint32_t shard_index) const { return shards_[shard_index].stream; }
 
@@ -52,6 +58,7 @@ class NodeLockTable {
   // frame contradicts the node's state.
   Status handle_frame(const Stream& stream, const ResourceFrame& frame);
 
+  LockEntry& find_or_create_entry(ResourceId resource);
   // Takes every step that the entry's state permits. May destroy the entry.
   void advance_entry(LockEntry& entry);
   void defer_return(LockEntry& entry);
@@ -68,23 +75,25 @@ class NodeLockTable {
   struct Shard {
     Stream* stream = nullptr;
     uint32_t epoch = 0;
-    boost::unordered_flat_map<ResourceId, std::unique_ptr<LockEntry>> entries;
+    uint32_t server_id = 0;
+    LockEntryList<&LockEntry::shard_hook> entries;
     // Idle locks in kReference, which have no entry.
     boost::unordered_flat_set<ResourceId> references;
     std::map<std::pair<ResourceId, uint64_t>, Query*> queries;  // By resource and query id.
   };
 
   Shard& get_shard(ResourceId resource) { return shards_[get_shard_index(resource)]; }
-  LockEntry* find_entry(ResourceId resource) const;
-  LockEntry& find_or_create_entry(ResourceId resource);
+  LockEntry* find_entry(ResourceId resource) const { return entries_.find_entry(resource); }
   void erase_entry_if_idle(LockEntry& entry);
 
+  LockGuard try_acquire_in_new_epoch(LockEntry& entry, LockMode mode);
+  void start_use_epoch() { use_epoch_ += 2; }
   void admit_waiters(LockEntry& entry);
   static LockMode choose_request_mode(const LockEntry& entry);
   std::optional<LockMode> choose_demotion(const LockEntry& entry);
   void demote_entry(LockEntry& entry, LockMode retained_mode);
   void request_mode(LockEntry& entry, LockMode mode);
-  void return_deferred_locks(const Stream* stream);
+  void return_deferred_locks(uint32_t server_id);
   Task<> write_back(LockEntry& entry);
   Task<> request_dereference(ResourceId resource);
 
@@ -115,11 +124,16 @@ class NodeLockTable {
   LockOwner& owner_;
   LockClient::Options options_;
   bool is_closed_ = false;
+  uint32_t use_epoch_ = 1;            // Odd, and so never kNoUseEpoch.
+  size_t epoch_insertion_count_ = 0;  // Into the LRU list.
   uint64_t last_query_id_ = 0;
   std::array<Shard, kShardCount> shards_;
+  // By lock server.
+  std::array<LockEntryList<&LockEntry::deferred_return_hook>, kMaxLockServerCount>
+      deferred_returns_;
+  LockEntryIndex entries_;
   // The entries above kReference that are not evicted, least recently used first.
   boost::intrusive::list<LockEntry> lru_list_;
-  std::vector<ResourceId> deferred_returns_;
   ValueVersions value_versions_;
   WaitQueue eviction_wakeup_;
   TaskScope tasks_;
