@@ -26,8 +26,7 @@ DirectoryEntry DirectoryEntry::decode(const uint8_t* input) {
 }
 
 // Reads only the hash and the length of the other entries.
-std::optional<EntryPosition> locate_entry(const DirectoryPage& page, HashedName name) {
-  const ByteSpan items = page.items;
+std::optional<EntryPosition> locate_entry(ByteSpan items, HashedName name) {
   const size_t header_limit = std::max(items.size(), kHeaderBytes) - kHeaderBytes;
   size_t offset = 0;
   for (; offset < header_limit; offset += read_entry_bytes(&items[offset])) {
@@ -42,6 +41,30 @@ std::optional<EntryPosition> locate_entry(const DirectoryPage& page, HashedName 
     }
   }
   return offset == items.size() ? std::optional(EntryPosition{offset}) : std::nullopt;
+}
+
+void store_entry(Bytes& image, size_t items_bytes, const EntryPosition& position,
+                 const DirectoryEntry& entry) {
+  const size_t offset = image.size() - items_bytes + position.offset;
+  image.resize(std::max(image.size(), offset + entry.get_encoded_bytes()));
+  entry.encode(image.data() + offset);
+}
+
+// Names in one mail directory have few lengths, so the moved entry is usually near the end.
+void remove_entry(Bytes& image, size_t items_bytes, const EntryPosition& position) {
+  uint8_t* const end = image.data() + image.size();
+  uint8_t* const removed = end - items_bytes + position.offset;
+  const size_t entry_bytes = read_entry_bytes(removed);
+  uint8_t* moved = removed;
+  for (size_t offset = 0; offset + entry_bytes <= items_bytes - position.offset;
+       offset += read_entry_bytes(removed + offset)) {
+    if (read_entry_bytes(removed + offset) == entry_bytes) {
+      moved = removed + offset;
+    }
+  }
+  std::memmove(removed, moved, entry_bytes);
+  std::memmove(moved, moved + entry_bytes, end - moved - entry_bytes);
+  image.resize(image.size() - entry_bytes);
 }
 
 void sort_entries(std::span<DirectoryEntry> entries) {

@@ -47,6 +47,8 @@ struct DirectoryFields {
   uint32_t migration_count = 0;
 
   bool covers_hash(uint64_t hash) const { return first_hash <= hash && hash <= last_hash; }
+  // Of the root: whether the directory is in a shared period.
+  bool is_shared() const { return sharing_state == kInSharedPeriod && has_children != 0; }
 };
 
 using DirectoryPage = Page<PageType::kDirectory, DirectoryFields, uint8_t>;
@@ -78,11 +80,9 @@ inline constexpr size_t kMaxDirectoryChildCount = DirectoryPage::kCapacity / siz
 
 // A name with its hash, so that an operation computes that once.
 struct HashedName {
-  HashedName(const Superblock& superblock, std::string_view name)
-      : text(name), hash(hash_name(superblock, name)) {}
-
   std::string_view text;
-  uint64_t hash;
+  uint64_t hash = 0;
+  bool has_host_group = false;
 };
 
 // The offset of an entry in the `items` of a bucket, or their end if it is absent.
@@ -91,11 +91,19 @@ struct EntryPosition {
   std::optional<DirectoryEntry> entry;
 };
 
+// Returns nullopt if an entry that the search passes exceeds `items`.
+std::optional<EntryPosition> locate_entry(ByteSpan items, HashedName name);
+
+// These change an image that ends with the `items_bytes` in which `position` was located. The first
+// appends or overwrites. The second fills the gap with the last entry of the same length.
+void store_entry(Bytes& image, size_t items_bytes, const EntryPosition& position,
+                 const DirectoryEntry& entry);
+void remove_entry(Bytes& image, size_t items_bytes, const EntryPosition& position);
+
 // By hash, and then by name.
 void sort_entries(std::span<DirectoryEntry> entries);
 
 // Return nullopt for a malformed page. The names point into `page`, and the entries are sorted.
-std::optional<EntryPosition> locate_entry(const DirectoryPage& page, HashedName name);
 std::optional<std::vector<DirectoryEntry>> decode_entries(const DirectoryPage& page);
 std::optional<std::vector<DirectoryChild>> decode_children(const DirectoryPage& page);
 

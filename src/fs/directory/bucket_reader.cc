@@ -238,22 +238,22 @@ Task<Result<DirectoryNode>> BucketReader::read_locked_bucket(uint64_t hash) {
 // A page that is read after the snapshot may be newer than it, but is whole and committed.
 Task<std::optional<DirectoryNode>> BucketReader::read_snapshot(ResourceId resource) {
   const uint64_t address = get_resource_address(resource);
-  std::optional<DirectoryPage> page;
+  std::optional<DirectoryNode> page;
   if (const SharedBytes value = co_await session_.locks->read_snapshot(resource)) {
-    page = DirectoryPage::decode(*value);
+    page = DirectoryView::decode(*value, resource);
   } else if (address % kBlockBytes == 0 &&
              session_.superblock.is_allocatable_range(address, kBlockBytes)) {
     const Result<Bytes> block = co_await read_blocks(session_, address, kBlockBytes);
     const auto image =
         block ? extract_image(*block, address, session_.superblock.volume_id) : std::nullopt;
-    page = image ? DirectoryPage::decode(*image) : std::nullopt;
+    page = image ? DirectoryView::decode(*image, resource) : std::nullopt;
   }
   if (!page || page->role != DirectoryRole::kBucket || page->has_children != 0 ||
       page->last_hash > kMaxNameHash || page->inode_address != get_inode_address(directory_) ||
       page->inode_generation != directory_.generation) {
     co_return std::nullopt;
   }
-  co_return DirectoryNode{std::move(*page), resource};
+  co_return page;
 }
 
 }  // namespace tandemfs

@@ -5,6 +5,7 @@
 #include "fs/allocation/context.h"
 #include "fs/directory/consumption_predictor.h"
 #include "fs/directory/directory_hints.h"
+#include "fs/directory/name_hash_cache.h"
 
 namespace tandemfs {
 
@@ -21,6 +22,7 @@ struct DirectoryContext : AllocationContext {
   virtual void handle_listed_files(InodeId directory, std::vector<uint64_t> inode_numbers) = 0;
 
   DirectoryHints hints;
+  NameHashCache name_hashes;
   ConsumptionPredictor consumption;
   // For each directory with a merge in progress, further arguments of schedule_bucket_merge.
   std::map<InodeId, std::map<uint64_t, int64_t>> pending_merges;

@@ -14,7 +14,10 @@ constexpr int64_t kRecentChangeNs = 100'000'000;
 constexpr int64_t kContentionResetNs = 1'000'000'000;
 
 // Searches and scans rely on these properties to stay within bounds and to end.
-bool has_valid_shape(const DirectoryFields& page) {
+bool has_valid_shape(const DirectoryView& page) {
+  if (page.has_children != 0 && page.get_children().empty()) {
+    return false;
+  }
   if (page.role == DirectoryRole::kRoot) {
     return page.first_hash == 0 && page.last_hash == kMaxNameHash;
   }
@@ -33,58 +36,11 @@ void convert_legacy_times(DirectoryFields& root) {
 
 }  // namespace
 
-void DirectoryNode::set_changes(const ChangeSummary& changes) {
-  change_time_ns = changes.period_id;
-  modification_time_ns = changes.latest_time_ns;
-  change_count = changes.change_count;
-}
-
-void DirectoryNode::store_page(Transaction& transaction) const {
-  transaction.write_image(resource, get_address(), encode());
-  if (role == DirectoryRole::kIndex) {
-    transaction.get_session<DirectoryContext>().hints.erase_index(get_address());
-  }
-}
-
-Result<EntryPosition> DirectoryNode::find_position(HashedName name) const {
-  const auto position = locate_entry(*this, name);
-  if (!position) {
-    return report_corrupt_page(get_address());
-  }
-  return *position;
-}
-
-Result<std::vector<DirectoryEntry>> DirectoryNode::get_entries() const {
-  auto entries = decode_entries(*this);
-  if (!entries) {
-    return report_corrupt_page(get_address());
-  }
-  return std::move(*entries);
-}
-
-Result<std::vector<DirectoryChild>> DirectoryNode::get_children() const {
-  auto children = decode_children(*this);
-  if (!children) {
-    return report_corrupt_page(get_address());
-  }
-  return std::move(*children);
-}
-
-ResourceId get_child_resource(const DirectoryChild& child) {
-  return make_resource(child.is_index ? ResourceClass::kIndex : ResourceClass::kBucket,
-                       child.address);
-}
-
-size_t find_child_index(const std::vector<DirectoryChild>& children, uint64_t hash) {
-  return std::ranges::upper_bound(children, hash, {}, &DirectoryChild::first_hash) -
-         children.begin() - 1;
-}
-
 uint16_t advance_contention_count(uint16_t count, bool is_contended) {
   return std::clamp(count + (is_contended ? kContentionStep : -1), 0, 2 * kSplitContentionLevel);
 }
 
-uint16_t update_contention(Transaction& transaction, DirectoryNode& node) {
+uint16_t update_contention(Transaction& transaction, DirectoryView& node) {
   const int64_t now_ns = get_wall_time_ns();
   const int64_t interval_ns = std::abs(now_ns - std::exchange(node.contention_time_ns, now_ns));
   const LockGuard& guard = transaction.get_guard(node.resource);
@@ -109,39 +65,36 @@ bool Directory::owns_page(const DirectoryFields& fields) const {
   return fields.inode_address == inode.get_address() && fields.inode_generation == inode.generation;
 }
 
-Result<std::optional<DirectoryNode>> Directory::try_read_node(ResourceId resource,
+Result<std::optional<DirectoryView>> Directory::try_read_node(ResourceId resource,
                                                               DirectoryRole role,
                                                               LockMode mode) const {
   TRY(transaction_->acquire_lock(resource, mode));
-  const ByteSpan image =
-      TRY(transaction_->read_image(resource, get_resource_address(resource), kBlockBytes));
-  auto page = DirectoryPage::decode(image);
-  if (!page || page->role != role || !owns_page(*page) || !has_valid_shape(*page)) {
-    return std::nullopt;
-  }
-  return DirectoryNode{std::move(*page), resource};
+  const auto page = DirectoryView::decode(
+      TRY(transaction_->read_image(resource, get_resource_address(resource), kBlockBytes)),
+      resource);
+  return page && page->role == role && owns_page(*page) && has_valid_shape(*page) ? page
+                                                                                  : std::nullopt;
 }
 
-Result<DirectoryNode> Directory::read_node(ResourceId resource, DirectoryRole role,
+Result<DirectoryView> Directory::read_node(ResourceId resource, DirectoryRole role,
                                            LockMode mode) const {
-  auto node = TRY(try_read_node(resource, role, mode));
+  const auto node = TRY(try_read_node(resource, role, mode));
   if (!node) {
     return report_corrupt_page(get_resource_address(resource));
   }
-  if (role == DirectoryRole::kRoot) {
-    convert_legacy_times(*node);
-    get_session().hints.set_shared(node->get_address(), node->is_shared());
-    shared_period_id_ = node->is_shared() ? std::optional(node->change_time_ns) : std::nullopt;
-    has_subdirectory_count_ = node->subdirectory_count != kUnknownSubdirectoryCount;
+  return *node;
+}
+
+Result<DirectoryView> Directory::read_root(LockMode mode) const {
+  Result<DirectoryView> root = read_node(get_root_resource(), DirectoryRole::kRoot, mode);
+  if (root) {
+    convert_legacy_times(*root);
+    get_session().hints.set_shared(root->get_address(), root->is_shared());
   }
-  return std::move(*node);
+  return root;
 }
 
-Result<DirectoryNode> Directory::read_root(LockMode mode) const {
-  return read_node(get_root_resource(), DirectoryRole::kRoot, mode);
-}
-
-Result<DirectoryNode> Directory::read_child(const DirectoryChild& child, LockMode mode) const {
+Result<DirectoryView> Directory::read_child(const DirectoryChild& child, LockMode mode) const {
   return read_node(get_child_resource(child),
                    child.is_index ? DirectoryRole::kIndex : DirectoryRole::kBucket, mode);
 }
@@ -158,41 +111,67 @@ Status Directory::request_indexes(std::span<const DirectoryChild> children) cons
   return status;
 }
 
-Result<std::vector<DirectoryNode>> Directory::read_path(uint64_t hash, LockMode bucket_mode) const {
-  std::vector<DirectoryNode> path;
-  DirectoryNode root = TRY(read_root(LockMode::kShared));
-  if (root.has_children == 0) {
-    TRY(transaction_->acquire_lock(root.resource, bucket_mode));
+Status Directory::read_locked_path(uint64_t hash, LockMode bucket_mode, Path& path) const {
+  path.push_back(TRY(read_root(LockMode::kShared)));
+  if (path.back().has_children == 0) {
+    return transaction_->acquire_lock(path.back().resource, bucket_mode);
   }
-  path.push_back(std::move(root));
   while (path.back().has_children != 0) {
-    const DirectoryNode& parent = path.back();
-    auto children = TRY(parent.get_children());
+    const DirectoryView& parent = path.back();
+    const auto children = parent.get_children();
     const DirectoryChild child = children[find_child_index(children, hash)];
     if (parent.role == DirectoryRole::kIndex) {
-      get_session().hints.store_index(parent.get_address(), {parent, std::move(children)});
+      get_session().hints.store_index(parent.get_address(),
+                                      {parent, {children.begin(), children.end()}});
     }
-    DirectoryNode node = TRY(read_child(child, child.is_index ? LockMode::kShared : bucket_mode));
+    const DirectoryView node =
+        TRY(read_child(child, child.is_index ? LockMode::kShared : bucket_mode));
     if (!node.covers_hash(hash) || path.size() == kMaxDirectoryDepth) {
       return report_corrupt_page(node.get_address());
     }
-    path.push_back(std::move(node));
+    path.push_back(node);
   }
-  return path;
+  return {};
 }
 
-Result<DirectoryNode> Directory::find_bucket(uint64_t hash, LockMode mode, bool may_update) const {
+Result<std::vector<DirectoryNode>> Directory::read_path(uint64_t hash, LockMode bucket_mode) const {
+  Path path;
+  TRY(read_locked_path(hash, bucket_mode, path));
+  return std::vector<DirectoryNode>(path.begin(), path.end());
+}
+
+// It never waits. After a split, all pending names would otherwise queue for the old bucket.
+bool Directory::try_hold_bucket(ResourceId resource, LockMode mode) const {
+  if (const LockGuard* held_guard = transaction_->find_guard(resource)) {
+    return *held_guard && held_guard->get_mode() >= mode;
+  }
+  LockGuard guard = get_session().locks->try_acquire(resource, mode);
+  if (!guard) {
+    return false;
+  }
+  transaction_->adopt_guard(resource, std::move(guard));
+  return true;
+}
+
+Result<DirectoryView> Directory::find_bucket(uint64_t hash, LockMode mode, bool may_update) const {
   DirectoryHints& hints = get_session().hints;
+  ResourceId& recent_bucket = hints.get_recent_bucket(inode.directory_root_address, hash);
+  if (recent_bucket != 0 && try_hold_bucket(recent_bucket, mode)) {
+    const auto bucket = TRY(try_read_node(recent_bucket, DirectoryRole::kBucket, mode));
+    if (bucket && bucket->covers_hash(hash)) {
+      return *bucket;
+    }
+  }
+  recent_bucket = 0;
   if (may_update && !hints.is_shared(inode.directory_root_address)) {
     transaction_->expect_update(get_root_resource());
   }
-  DirectoryNode root = TRY(read_root(LockMode::kShared));
+  const DirectoryView root = TRY(read_root(LockMode::kShared));
   if (root.has_children == 0) {
     TRY(transaction_->acquire_lock(root.resource, mode));
     return root;
   }
-  const auto children = TRY(root.get_children());
-  DirectoryChild child = children[find_child_index(children, hash)];
+  DirectoryChild child = root.get_children()[find_child_index(root.get_children(), hash)];
   uint64_t hint_address = 0;
   for (size_t depth = 0; child.is_index && depth < kMaxDirectoryDepth; ++depth) {
     const DirectoryHints::Index* hint = hints.find_index(child.address);
@@ -203,25 +182,27 @@ Result<DirectoryNode> Directory::find_bucket(uint64_t hash, LockMode mode, bool 
     child = hint->children[find_child_index(hint->children, hash)];
   }
   if (!child.is_index) {
+    recent_bucket = get_child_resource(child);
     if (may_update) {
-      transaction_->expect_update(get_child_resource(child));
+      transaction_->expect_update(recent_bucket);
     }
-    auto bucket = TRY(try_read_node(get_child_resource(child), DirectoryRole::kBucket, mode));
+    const auto bucket = TRY(try_read_node(recent_bucket, DirectoryRole::kBucket, mode));
     if (bucket && bucket->covers_hash(hash)) {
-      return std::move(*bucket);
+      return *bucket;
     }
-    transaction_->get_guard(get_child_resource(child)).return_when_idle();
+    transaction_->get_guard(std::exchange(recent_bucket, 0)).return_when_idle();
     hints.erase_index(hint_address);
   }
   index_lookup_count.add();
-  auto path = TRY(read_path(hash, mode));
-  if (hints.is_shared(inode.directory_root_address)) {
+  Path path;
+  TRY(read_locked_path(hash, mode, path));
+  if (root.is_shared()) {
     // The hints suffice from now on, and the next split then needs no revocation.
     for (size_t level = 1; level + 1 < path.size(); ++level) {
       transaction_->get_guard(path[level].resource).return_when_idle();
     }
   }
-  return std::move(path.back());
+  return path.back();
 }
 
 boost::container::small_vector<const LockGuard*, 2> Directory::list_root_guards() const {
@@ -262,7 +243,7 @@ void Directory::depend_on_name_only(HashedName name) const {
 
 Result<std::optional<EntryTarget>> Directory::find_entry(HashedName name, LockMode mode) const {
   const bool may_update = mode == LockMode::kShared && !get_session().hints.is_path_step(name.hash);
-  const DirectoryNode bucket = TRY(find_bucket(name.hash, mode, may_update));
+  const DirectoryView bucket = TRY(find_bucket(name.hash, mode, may_update));
   const EntryPosition position = TRY(bucket.find_position(name));
   if (!position.entry) {
     return std::nullopt;

@@ -4,38 +4,21 @@
 //
 // Finding a name takes the directory's inode and root page shared, follows unlocked hints of the
 // index pages, and locks one bucket. The bucket states its directory and hash range, so a stale
-// hint is detected, and the index is then read again under its locks.
+// hint is detected, and the index is then read again under its locks. A freed page is overwritten
+// under its lock, so a repeated search can go straight to the bucket.
 //
 // The root page holds the times. A single writer locks it exclusively and updates them. When
 // several nodes write, one starts a shared period, during which writers share the root's lock and
 // leave their times in the buckets. See shared_period.h.
 
+#include <boost/container/static_vector.hpp>
 #include <string_view>
 
-#include "format/directory_page.h"
 #include "fs/directory/context.h"
+#include "fs/directory/directory_node.h"
 #include "fs/inode/inode.h"
 
 namespace tandemfs {
-
-// A directory page that a transaction has locked and read.
-struct DirectoryNode : DirectoryPage {
-  ResourceId resource = 0;
-
-  uint64_t get_address() const { return get_resource_address(resource); }
-  // Of the root: whether the directory is in a shared period.
-  bool is_shared() const { return sharing_state == kInSharedPeriod && has_children != 0; }
-  // Of a bucket: its changes in the last shared period in which it had any.
-  ChangeSummary get_changes() const { return {change_time_ns, modification_time_ns, change_count}; }
-  void set_changes(const ChangeSummary& changes);
-  void store_page(Transaction& transaction) const;
-  Result<EntryPosition> find_position(HashedName name) const;
-  Result<std::vector<DirectoryEntry>> get_entries() const;
-  Result<std::vector<DirectoryChild>> get_children() const;
-};
-
-ResourceId get_child_resource(const DirectoryChild& child);
-size_t find_child_index(const std::vector<DirectoryChild>& children, uint64_t hash);
 
 // What a name refers to.
 struct EntryTarget {
@@ -63,7 +46,8 @@ class Directory {
   Transaction& get_transaction() const { return *transaction_; }
   DirectoryContext& get_session() const { return transaction_->get_session<DirectoryContext>(); }
   HashedName make_hashed_name(std::string_view name) const {
-    return {transaction_->get_session().superblock, name};
+    return get_session().name_hashes.make_hashed_name(get_session().superblock, name,
+                                                      inode.get_name_hash_version());
   }
   ResourceId get_root_resource() const {
     return make_resource(ResourceClass::kRoot, inode.directory_root_address);
@@ -80,14 +64,14 @@ class Directory {
   // The transaction's exclusive guards of the root and of its upgrade lock.
   boost::container::small_vector<const LockGuard*, 2> list_root_guards() const;
 
-  Result<DirectoryNode> read_root(LockMode mode) const;
-  Result<DirectoryNode> read_child(const DirectoryChild& child, LockMode mode) const;
+  Result<DirectoryView> read_root(LockMode mode) const;
+  Result<DirectoryView> read_child(const DirectoryChild& child, LockMode mode) const;
   // Locks and reads the index pages among `children` together, so that a walk restarts only twice.
   Status request_indexes(std::span<const DirectoryChild> children) const;
   // The pages from the root to the bucket of `hash`, with the root and indexes locked shared.
   Result<std::vector<DirectoryNode>> read_path(uint64_t hash, LockMode bucket_mode) const;
   // `may_update`: see Transaction::expect_update.
-  Result<DirectoryNode> find_bucket(uint64_t hash, LockMode mode, bool may_update = false) const;
+  Result<DirectoryView> find_bucket(uint64_t hash, LockMode mode, bool may_update = false) const;
 
   // See Transaction::depend_on_name_only. Call it before any page is read.
   void depend_on_name_only(HashedName name) const;
@@ -95,22 +79,20 @@ class Directory {
   // Pass kExclusive for a name that will be changed.
   Result<std::optional<EntryTarget>> find_entry(HashedName name, LockMode mode) const;
 
-  // What the root page held when it was last read.
-  std::optional<int64_t> get_shared_period_id() const { return shared_period_id_; }
-  bool has_subdirectory_count() const { return has_subdirectory_count_; }
-
   Inode inode;
 
  private:
+  using Path = boost::container::static_vector<DirectoryView, kMaxDirectoryDepth>;
+
   // Returns nullopt unless the page is one of this directory with the role that its lock names.
-  Result<std::optional<DirectoryNode>> try_read_node(ResourceId resource, DirectoryRole role,
+  Result<std::optional<DirectoryView>> try_read_node(ResourceId resource, DirectoryRole role,
                                                      LockMode mode) const;
-  Result<DirectoryNode> read_node(ResourceId resource, DirectoryRole role, LockMode mode) const;
+  Result<DirectoryView> read_node(ResourceId resource, DirectoryRole role, LockMode mode) const;
   bool owns_page(const DirectoryFields& fields) const;
+  Status read_locked_path(uint64_t hash, LockMode bucket_mode, Path& path) const;
+  bool try_hold_bucket(ResourceId resource, LockMode mode) const;
 
   Transaction* transaction_;
-  mutable std::optional<int64_t> shared_period_id_;
-  mutable bool has_subdirectory_count_ = true;
 };
 
 // Counts a change of `node`, which the transaction holds exclusively, and returns the resulting
@@ -119,7 +101,7 @@ class Directory {
 inline constexpr uint16_t kContentionStep = 16;
 // Reached when more than about 6% of a bucket's changes wait for another writer.
 inline constexpr uint16_t kSplitContentionLevel = 4 * kContentionStep;
-uint16_t update_contention(Transaction& transaction, DirectoryNode& node);
+uint16_t update_contention(Transaction& transaction, DirectoryView& node);
 uint16_t advance_contention_count(uint16_t count, bool is_contended);
 
 }  // namespace tandemfs

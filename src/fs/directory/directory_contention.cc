@@ -234,7 +234,7 @@ Task<> split_contended_bucket(DirectoryContext& session, InodeId id, uint64_t ha
 
 }  // namespace
 
-bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash,
+bool schedule_contention_split(const Directory& directory, DirectoryView& bucket, uint64_t hash,
                                EntryChangeKind kind, bool is_overwrite) {
   Transaction& transaction = directory.get_transaction();
   auto& session = transaction.get_session<DirectoryContext>();
@@ -279,7 +279,7 @@ bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket
   return true;
 }
 
-void schedule_root_split(const Directory& directory, const DirectoryNode& root,
+void schedule_root_split(const Directory& directory, const DirectoryView& root,
                          uint32_t writer_count) {
   const DirectoryContext& session = directory.get_session();
   if (is_long_root_queue(session, writer_count) &&

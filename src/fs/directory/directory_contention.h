@@ -9,12 +9,12 @@ namespace tandemfs {
 // Counts the contention for `bucket`, of `hash`, which the caller is changing. Returns true if the
 // bucket will be split several ways after the commit. The waits of an overwrite are for one name,
 // and so no evidence for other buckets.
-bool schedule_contention_split(const Directory& directory, DirectoryNode& bucket, uint64_t hash,
+bool schedule_contention_split(const Directory& directory, DirectoryView& bucket, uint64_t hash,
                                EntryChangeKind kind, bool is_overwrite);
 
 // Splits the wide buckets directly below `root`, which the caller holds exclusively, after the
 // commit and before its lock leaves, if `writer_count` nodes are too many for them.
-void schedule_root_split(const Directory& directory, const DirectoryNode& root,
+void schedule_root_split(const Directory& directory, const DirectoryView& root,
                          uint32_t writer_count);
 
 }  // namespace tandemfs

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "format/directory_page.h"
+#include "lock/lock_types.h"
 
 namespace tandemfs {
 
@@ -38,6 +39,17 @@ class DirectoryHints {
     }
   }
 
+  // The bucket in which a name was last sought, or 0. One delivery resolves each of its two names
+  // several times. Names that share a slot evict each other.
+  ResourceId& get_recent_bucket(uint64_t root_address, uint64_t hash) {
+    const uint64_t key = hash ^ (root_address / kBlockBytes);
+    RecentBucket& bucket = recent_buckets_[key % recent_buckets_.size()];
+    if (bucket.key != key) {
+      bucket = {key};
+    }
+    return bucket.resource;
+  }
+
   // Whether the root page at `address` was in a shared period when it was last read.
   bool is_shared(uint64_t address) const { return shared_roots_.contains(address); }
   void set_shared(uint64_t address, bool is_shared) {
@@ -66,8 +78,14 @@ class DirectoryHints {
   // At most 16 MiB of index pages, which cover about 30 million entries.
   static constexpr size_t kMaxHintCount = 4096;
 
+  struct RecentBucket {
+    uint64_t key = 0;
+    ResourceId resource = 0;
+  };
+
   using IndexList = std::list<std::pair<uint64_t, Index>>;
 
+  std::array<RecentBucket, 256> recent_buckets_;
   IndexList lru_list_;  // Least recently used first.
   boost::unordered_flat_map<uint64_t, IndexList::iterator> indexes_;
   boost::unordered_flat_map<uint64_t, uint16_t> shared_roots_;  // The values are contention counts.

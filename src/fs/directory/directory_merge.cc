@@ -26,9 +26,9 @@ Status absorb_range(const Directory& directory, const DirectoryNode& root, Direc
       node.items = encode_children(children);
     } else {
       ChangeSummary changes{root.change_time_ns};
-      changes.add_changes(node.get_changes());
-      changes.add_changes(removed.get_changes());
-      node.set_changes(changes);
+      changes.add_changes(get_bucket_changes(node));
+      changes.add_changes(get_bucket_changes(removed));
+      set_bucket_changes(node, changes);
     }
     node.first_hash = std::min(node.first_hash, removed.first_hash);
     node.last_hash = std::max(node.last_hash, removed.last_hash);
@@ -59,7 +59,7 @@ Status collapse_index(const Directory& directory, Path& path, size_t level, Dire
   DirectoryNode node = TRY(directory.read_child(child, LockMode::kExclusive));
   if (index.is_shared() && node.has_children == 0) {
     ChangeSummary changes{index.change_time_ns};
-    changes.add_changes(node.get_changes());
+    changes.add_changes(get_bucket_changes(node));
     end_shared_period(transaction, index, changes);
   }
   index.has_children = node.has_children;

@@ -29,7 +29,7 @@ Result<std::vector<DirectoryNode>> divide_node(const DirectoryNode& node, uint64
   blank.contention_time_ns = node.contention_time_ns;
   std::vector<DirectoryNode> parts(part_count, blank);
   if (node.role == DirectoryRole::kBucket) {
-    parts.front().set_changes(node.get_changes());
+    set_bucket_changes(parts.front(), get_bucket_changes(node));
   }
   if (node.has_children != 0) {
     const Children children = TRY(node.get_children());
@@ -95,7 +95,7 @@ class NewPages {
             TRY(store_parts(part, std::exchange(reused_page, 0), buckets_per_part, 0)));
         part.role = DirectoryRole::kIndex;
         part.has_children = 1;
-        part.set_changes({});
+        set_bucket_changes(part, {});
       }
       part.resource = std::exchange(reused_page, 0);
       if (part.resource == 0) {

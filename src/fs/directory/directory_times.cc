@@ -25,11 +25,11 @@ constexpr int64_t kMinResetLeadNs = 86'400'000'000'000;
 // After this many consecutive changes, a node keeps the directory's locks.
 constexpr uint32_t kSoleWriterChangeCount = 8;
 
-bool has_other_last_writer(const DirectoryContext& session, const DirectoryNode& root) {
+bool has_other_last_writer(const DirectoryContext& session, const DirectoryView& root) {
   return root.last_writer != 0 && root.last_writer != session.node.options.node_id + 1;
 }
 
-void record_writer(const DirectoryContext& session, DirectoryNode& root) {
+void record_writer(const DirectoryContext& session, DirectoryView& root) {
   if (has_other_last_writer(session, root)) {
     root.migration_count = kSoleWriterChangeCount;
   } else if (root.migration_count > 0) {
@@ -52,7 +52,7 @@ uint32_t count_waiting_writers(const Directory& directory) {
   return count;
 }
 
-bool should_share_root(const Directory& directory, DirectoryNode& root) {
+bool should_share_root(const Directory& directory, DirectoryView& root) {
   Transaction& transaction = directory.get_transaction();
   // Readers cause waits too, so the previous change must be another node's, and recent.
   const bool follows_other_writer =
@@ -67,7 +67,7 @@ Task<Status> return_success() { co_return {}; }
 
 }  // namespace
 
-bool is_written_by_several_nodes(const DirectoryContext& session, const DirectoryNode& root) {
+bool is_written_by_several_nodes(const DirectoryContext& session, const DirectoryView& root) {
   return root.migration_count > 0 || has_other_last_writer(session, root);
 }
 
@@ -87,7 +87,7 @@ Status prepare_directory_change(const Directory& directory) {
       session.locks->get_cached_mode(resource) != LockMode::kShared) {
     TRY(lock_unless_period_starts());
   }
-  const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
+  const DirectoryView root = TRY(directory.read_root(LockMode::kShared));
   if (!root.is_shared()) {
     if (root.has_children != 0 && root.contention_count >= kContentionStep) {
       return directory.upgrade_shared_root();
@@ -107,12 +107,14 @@ Status prepare_directory_change(const Directory& directory) {
 Status record_directory_change(const Directory& directory, int subdirectory_count_change) {
   Transaction& transaction = directory.get_transaction();
   DirectoryContext& session = directory.get_session();
-  const bool changes_count = subdirectory_count_change != 0 && directory.has_subdirectory_count();
-  if (directory.get_shared_period_id() && !changes_count) {
+  DirectoryView root = TRY(directory.read_root(LockMode::kShared));
+  const bool changes_count =
+      subdirectory_count_change != 0 && root.subdirectory_count != kUnknownSubdirectoryCount;
+  if (root.is_shared() && !changes_count) {
     return {};
   }
   transaction.counts_subdirectories |= changes_count;
-  DirectoryNode root = TRY(directory.read_root(LockMode::kExclusive));
+  TRY(transaction.acquire_lock(root.resource, LockMode::kExclusive));
   if (!root.is_shared()) {
     root.modification_time_ns = root.change_time_ns =
         compute_next_time_ns(directory.inode, root.change_time_ns);
@@ -137,7 +139,7 @@ Status record_directory_change(const Directory& directory, int subdirectory_coun
 
 Status set_directory_modification_time(const Directory& directory, int64_t time_ns) {
   Transaction& transaction = directory.get_transaction();
-  DirectoryNode root = TRY(directory.read_root(LockMode::kExclusive));
+  DirectoryView root = TRY(directory.read_root(LockMode::kExclusive));
   if (root.is_shared()) {
     const CollectedChanges changes = TRY(collect_shared_changes(directory, root));
     end_shared_period(transaction, root, changes.summary);
@@ -154,7 +156,7 @@ Status update_change_time(Transaction& transaction, Inode& inode, bool may_reset
     return {};
   }
   const Directory directory(transaction, inode);
-  const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
+  const DirectoryView root = TRY(directory.read_root(LockMode::kShared));
   int64_t root_time_ns = root.change_time_ns;
   if (root.is_shared()) {
     const CollectedChanges changes = TRY(collect_shared_changes(directory, root));
@@ -169,7 +171,7 @@ Status update_change_time(Transaction& transaction, Inode& inode, bool may_reset
 }
 
 Result<Attributes> get_directory_attributes(const Directory& directory) {
-  DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
+  DirectoryView root = TRY(directory.read_root(LockMode::kShared));
   if (root.is_shared()) {
     const int64_t time_ns = TRY(read_shared_time(directory, root));
     root.modification_time_ns = root.change_time_ns = time_ns;
@@ -181,7 +183,7 @@ Result<Attributes> get_directory_attributes(const Directory& directory) {
   }
   if (root.has_children != 0) {
     attributes.is_large_directory = std::ranges::any_of(
-        TRY(root.get_children()), [](const DirectoryChild& child) { return child.is_index; });
+        root.get_children(), [](const DirectoryChild& child) { return child.is_index; });
   }
   attributes.size = attributes.allocated_bytes = kBlockBytes;
   attributes.modification_time_ns = root.modification_time_ns;

@@ -20,6 +20,6 @@ Result<Attributes> get_directory_attributes(const Directory& directory);
 Status update_change_time(Transaction& transaction, Inode& inode, bool may_reset = false);
 
 // Whether another node is likely to make the directory's next change.
-bool is_written_by_several_nodes(const DirectoryContext& session, const DirectoryNode& root);
+bool is_written_by_several_nodes(const DirectoryContext& session, const DirectoryView& root);
 
 }  // namespace tandemfs

@@ -19,33 +19,27 @@ Status set_directory_entry(const Directory& directory, HashedName name,
   Transaction& transaction = directory.get_transaction();
   DirectoryContext& session = directory.get_session();
   const uint64_t hash = name.hash;
-  DirectoryNode bucket = TRY(directory.find_bucket(hash, LockMode::kExclusive));
-  const EntryPosition position = TRY(bucket.find_position(name));
-  auto next = bucket.items.begin() + static_cast<ptrdiff_t>(position.offset);
-  if (position.entry) {
-    next = bucket.items.erase(next,
-                              next + static_cast<ptrdiff_t>(position.entry->get_encoded_bytes()));
-  }
-  if (target) {
-    const DirectoryEntry entry{hash, target->inode_address, target->type, name.text};
-    const Bytes encoded = encode_entries({&entry, 1});
-    bucket.items.insert(next, encoded.begin(), encoded.end());
-  }
   const InodeId id = directory.inode.id;
-  if (bucket.items.size() > DirectoryPage::kCapacity) {
+  DirectoryView bucket = TRY(directory.find_bucket(hash, LockMode::kExclusive));
+  const EntryPosition position = TRY(bucket.find_position(name));
+  CHECK(position.entry || target);
+  const size_t entry_bytes = DirectoryEntry::kHeaderBytes + name.text.size();
+  const size_t added_bytes = position.entry ? 0 : entry_bytes;
+  if (bucket.items.size() + added_bytes > DirectoryPage::kCapacity) {
     return transaction.restart_after([&session, id, hash, name_bytes = name.text.size()] {
       return split_full_bucket(session, id, hash, name_bytes);
     });
   }
 
-  if (const std::optional<int64_t> period_id = directory.get_shared_period_id()) {
-    record_shared_change(directory, *period_id, bucket);
+  const DirectoryView root =
+      bucket.role == DirectoryRole::kRoot ? bucket : TRY(directory.read_root(LockMode::kShared));
+  const bool is_shared = root.is_shared();
+  if (is_shared) {
+    record_shared_change(directory, root.change_time_ns, bucket);
   }
   if (!schedule_contention_split(directory, bucket, hash, kind,
                                  /*is_overwrite=*/position.entry && target) &&
       kind != EntryChangeKind::kCreation) {
-    const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
-    const bool is_shared = root.is_shared();
     if (is_shared || is_written_by_several_nodes(session, root)) {
       transaction.return_after_commit(
           bucket.resource,
@@ -53,12 +47,20 @@ Status set_directory_entry(const Directory& directory, HashedName name,
       if (!is_shared) {
         transaction.return_after_commit(root.resource);
       }
-    } else if (bucket.items.empty() && bucket.role == DirectoryRole::kBucket) {
+    } else if (!target && bucket.items.size() == entry_bytes &&
+               bucket.role == DirectoryRole::kBucket) {
       transaction.run_after_commit(
           [&session, id, hash] { schedule_bucket_merge(session, id, hash); });
     }
   }
-  bucket.store_page(transaction);
+  Bytes image = bucket.encode(added_bytes);
+  if (target) {
+    store_entry(image, bucket.items.size(), position,
+                {hash, target->inode_address, target->type, name.text});
+  } else {
+    remove_entry(image, bucket.items.size(), position);
+  }
+  transaction.write_image(bucket.resource, bucket.get_address(), std::move(image));
   transaction.record_name_change({id.number, hash});
   return {};
 }

@@ -17,8 +17,9 @@ void prefetch_replaced_file(LockClient& locks, ResourceId bucket, HashedName nam
   if (!guard || !guard.get_cache().value) {
     return;
   }
-  const auto page = DirectoryPage::decode(*guard.get_cache().value);
-  const auto position = page && page->has_children == 0 ? locate_entry(*page, name) : std::nullopt;
+  const auto page = DirectoryView::decode(*guard.get_cache().value, bucket);
+  const auto position =
+      page && page->has_children == 0 ? locate_entry(page->items, name) : std::nullopt;
   const auto entry = position ? position->entry : std::nullopt;
   if (entry && !EntryTarget{.type = entry->type}.is_directory()) {
     locks.prefetch(make_resource(ResourceClass::kFile, entry->inode_address), LockMode::kExclusive);
@@ -34,7 +35,7 @@ std::string OverwrittenName::prepare_wait(LockClient& locks, ResourceId bucket) 
 
 Status announce_overwrite(const Directory& directory, HashedName name) {
   Transaction& transaction = directory.get_transaction();
-  const DirectoryNode bucket = TRY(directory.find_bucket(name.hash, LockMode::kExclusive));
+  const DirectoryView bucket = TRY(directory.find_bucket(name.hash, LockMode::kExclusive));
   transaction.run_after_commit(
       [&transaction, resource = bucket.resource, key = encode_key(directory.inode.id, name)] {
         transaction.get_guard(resource).record_overwrite(key);

@@ -49,7 +49,7 @@ Result<CollectedChanges> query_changes(const Directory& directory, int64_t perio
                                         run_query(*directory.get_session().locks, root, period_id));
 }
 
-using PeriodStep = std::function<Status(const Directory&, DirectoryNode& root)>;
+using PeriodStep = std::function<Status(const Directory&, DirectoryView& root)>;
 
 // Runs `step` in a transaction that holds the root in `mode`. Returns false instead if the period
 // has ended.
@@ -60,7 +60,7 @@ Task<Result<bool>> run_in_period(DirectoryContext& session, InodeId id, int64_t 
     if (directory.inode.link_count == 0) {
       return false;
     }
-    DirectoryNode root = TRY(directory.read_root(mode));
+    DirectoryView root = TRY(directory.read_root(mode));
     if (!root.is_shared() || root.change_time_ns != period_id) {
       return false;
     }
@@ -71,7 +71,7 @@ Task<Result<bool>> run_in_period(DirectoryContext& session, InodeId id, int64_t 
 
 // Without this task, which ends with its node, a later stat ends the period.
 Task<> end_period_when_idle(DirectoryContext& session, InodeId id, int64_t period_id) {
-  const auto read_time = [](const Directory& directory, DirectoryNode& root) -> Status {
+  const auto read_time = [](const Directory& directory, DirectoryView& root) -> Status {
     TRY(read_shared_time(directory, root));
     return {};
   };
@@ -95,7 +95,7 @@ Task<ChangeSummary> sum_bucket_changes(DirectoryContext& session, const Inode& i
       summary.add_changes({summary.period_id, get_wall_time_ns(), 1});
       break;
     }
-    summary.add_changes(bucket->get_changes());
+    summary.add_changes(get_bucket_changes(*bucket));
     hash = bucket->last_hash + 1;
   }
   co_return summary;
@@ -116,7 +116,7 @@ Task<Status> recover_period(DirectoryContext& session, InodeId id, ResourceId up
   Inode inode;
   DirectoryNode initial_root;
   CollectedChanges initial_changes;
-  const auto read_initial_state = [&](const Directory& directory, DirectoryNode& root) -> Status {
+  const auto read_initial_state = [&](const Directory& directory, DirectoryView& root) -> Status {
     inode = directory.inode;
     initial_root = root;
     initial_changes = TRY(query_changes(directory, period_id));
@@ -127,7 +127,7 @@ Task<Status> recover_period(DirectoryContext& session, InodeId id, ResourceId up
     co_return {};
   }
   const ChangeSummary scanned_summary = co_await sum_bucket_changes(session, inode, initial_root);
-  const auto replace_period = [&](const Directory& directory, DirectoryNode& root) -> Status {
+  const auto replace_period = [&](const Directory& directory, DirectoryView& root) -> Status {
     CollectedChanges changes = TRY(query_changes(directory, period_id));
     if (changes.gap_id == initial_changes.gap_id) {
       changes.summary.change_count -= initial_changes.summary.change_count;
@@ -148,7 +148,7 @@ int64_t compute_period_time_ns(const ChangeSummary& summary) {
   return std::max(summary.period_id, summary.latest_time_ns) + get_count_offset_ns(summary);
 }
 
-void start_shared_period(const Directory& directory, DirectoryNode& root) {
+void start_shared_period(const Directory& directory, DirectoryView& root) {
   root.sharing_state = kInSharedPeriod;
   Transaction& transaction = directory.get_transaction();
   transaction.run_after_commit([&transaction, id = directory.inode.id, resource = root.resource,
@@ -160,7 +160,7 @@ void start_shared_period(const Directory& directory, DirectoryNode& root) {
   });
 }
 
-void end_shared_period(Transaction& transaction, DirectoryNode& root,
+void end_shared_period(Transaction& transaction, DirectoryFields& root,
                        const ChangeSummary& summary) {
   root.modification_time_ns = root.change_time_ns = compute_period_time_ns(summary);
   root.sharing_state = 0;
@@ -170,7 +170,7 @@ void end_shared_period(Transaction& transaction, DirectoryNode& root,
   transaction.run_after_commit([] { ended_period_count.add(); });
 }
 
-void record_shared_change(const Directory& directory, int64_t period_id, DirectoryNode& bucket) {
+void record_shared_change(const Directory& directory, int64_t period_id, DirectoryView& bucket) {
   Transaction& transaction = directory.get_transaction();
   const auto is_counted = [&transaction, resource = directory.get_root_resource(), period_id] {
     return transaction.get_guard(resource).has_unreported_change(period_id);
@@ -182,8 +182,8 @@ void record_shared_change(const Directory& directory, int64_t period_id, Directo
     transaction.require_at_commit(is_counted);  // A stat may intervene.
   }
   ChangeSummary bucket_changes = change;
-  bucket_changes.add_changes(bucket.get_changes());
-  bucket.set_changes(bucket_changes);
+  bucket_changes.add_changes(get_bucket_changes(bucket));
+  set_bucket_changes(bucket, bucket_changes);
   transaction.run_after_commit([=, &transaction, resource = directory.get_root_resource()] {
     transaction.get_guard(resource).record_change(
         change, transaction.get_session().journal->get_appended_sequence());
@@ -191,7 +191,7 @@ void record_shared_change(const Directory& directory, int64_t period_id, Directo
 }
 
 Result<CollectedChanges> collect_shared_changes(const Directory& directory,
-                                                const DirectoryNode& root) {
+                                                const DirectoryView& root) {
   const int64_t period_id = root.change_time_ns;
   const CollectedChanges changes = TRY(query_changes(directory, period_id));
   if (changes.gap_id == 0) {
@@ -203,7 +203,7 @@ Result<CollectedChanges> collect_shared_changes(const Directory& directory,
                       directory.inode.id, directory.get_root_upgrade_resource(), period_id));
 }
 
-Result<int64_t> read_shared_time(const Directory& directory, DirectoryNode root) {
+Result<int64_t> read_shared_time(const Directory& directory, DirectoryView root) {
   Transaction& transaction = directory.get_transaction();
   // Only a query that starts under kExclusive returns the final summary.
   const bool is_exclusive = transaction.get_guard(root.resource).get_mode() == LockMode::kExclusive;

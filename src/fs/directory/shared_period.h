@@ -25,21 +25,22 @@ inline constexpr int64_t kMinTimeStepNs = 1'000;
 int64_t compute_period_time_ns(const ChangeSummary& summary);
 
 // Starts a period at the times of `root`, which the caller holds exclusively and then stores.
-void start_shared_period(const Directory& directory, DirectoryNode& root);
+void start_shared_period(const Directory& directory, DirectoryView& root);
 
 // Ends the period of `root`, which the caller holds exclusively and then stores. `summary` has all
 // of the period's changes.
-void end_shared_period(Transaction& transaction, DirectoryNode& root, const ChangeSummary& summary);
+void end_shared_period(Transaction& transaction, DirectoryFields& root,
+                       const ChangeSummary& summary);
 
 // Adds a change of `bucket`, which the caller then stores, to the period `period_id`.
-void record_shared_change(const Directory& directory, int64_t period_id, DirectoryNode& bucket);
+void record_shared_change(const Directory& directory, int64_t period_id, DirectoryView& bucket);
 
 // Returns the changes of the period of `root`, without a gap.
 Result<CollectedChanges> collect_shared_changes(const Directory& directory,
-                                                const DirectoryNode& root);
+                                                const DirectoryView& root);
 
 // Returns the mtime and ctime of the directory, whose `root` is shared. Ends the period if it is
 // idle.
-Result<int64_t> read_shared_time(const Directory& directory, DirectoryNode root);
+Result<int64_t> read_shared_time(const Directory& directory, DirectoryView root);
 
 }  // namespace tandemfs

@@ -13,6 +13,10 @@ DirectoryEntry make_entry(std::string_view name, uint64_t inode_address) {
   return {hash_name(kSuperblock, name), inode_address, 0, name};
 }
 
+std::optional<EntryPosition> locate_name(const DirectoryPage& page, std::string_view name) {
+  return locate_entry(page.items, {name, hash_name(kSuperblock, name)});
+}
+
 TEST(NameHashTest, HostIsThePartOfAMaildirNameThatItsFlagsDoNotChange) {
   for (const char* name : {"1700000000.M1P2.mx1.example", "1700000001.V3I4M5.mx1.example,S=10,W=11",
                            "1700000002..mx1.example:2,S", "1700000003.x.mx1.example,S=1:2,"}) {
@@ -41,10 +45,26 @@ TEST(DirectoryPageTest, EntriesInAnyOrderAreFoundAndDecodedSorted) {
   ASSERT_EQ(decoded.size(), entries.size());
   for (size_t index = 0; index < entries.size(); ++index) {
     EXPECT_EQ(decoded[index].name, entries[index].name);
-    const auto position = locate_entry(page, {kSuperblock, entries[index].name}).value();
+    const auto position = locate_name(page, entries[index].name).value();
     EXPECT_EQ(position.entry.value().inode_address, entries[index].inode_address);
   }
-  EXPECT_EQ(locate_entry(page, {kSuperblock, "absent"}).value().offset, page.items.size());
+  EXPECT_EQ(locate_name(page, "absent").value().offset, page.items.size());
+}
+
+TEST(DirectoryPageTest, ChangesMoveOnlyTheLastEntryOfTheSameLength) {
+  const auto a = make_entry("a", 1);
+  const auto b = make_entry("bb", 2);
+  const auto c = make_entry("c", 3);
+  const auto d = make_entry("ddd", 4);
+  DirectoryPage page;
+  for (const DirectoryEntry& entry : {a, make_entry("bb", 9), c, d, b}) {
+    store_entry(page.items, page.items.size(), locate_name(page, entry.name).value(), entry);
+  }
+  EXPECT_EQ(page.items, encode_entries(std::array{a, b, c, d}));
+  remove_entry(page.items, page.items.size(), locate_name(page, "a").value());
+  EXPECT_EQ(page.items, encode_entries(std::array{c, b, d}));
+  remove_entry(page.items, page.items.size(), locate_name(page, "bb").value());
+  EXPECT_EQ(page.items, encode_entries(std::array{c, d}));
 }
 
 TEST(DirectoryPageTest, TruncatedEntryIsMalformed) {
@@ -52,8 +72,8 @@ TEST(DirectoryPageTest, TruncatedEntryIsMalformed) {
   DirectoryPage page{{}, encode_entries({&entry, 1})};
   for (page.items.pop_back(); !page.items.empty(); page.items.pop_back()) {
     EXPECT_FALSE(decode_entries(page));
-    EXPECT_FALSE(locate_entry(page, {kSuperblock, "name"}));
-    EXPECT_FALSE(locate_entry(page, {kSuperblock, "absent"}));
+    EXPECT_FALSE(locate_name(page, "name"));
+    EXPECT_FALSE(locate_name(page, "absent"));
   }
 }
 
