@@ -43,7 +43,7 @@ while 50 tasks are runnable, and waits in the run queues stretch the serial sect
 | The same, with the servers on 8 vCPUs of their own and 48 nodes | 12,861/s | No |
 | Transparent huge pages for the heap | 10,850 to 11,478/s | No: within the noise |
 | The image on tmpfs | 9,474 to 11,347/s | The disk is not the first limit |
-| A LIFO pool of coroutine frames (`experiments/frame_pool.h`) | The allocator fell from 3.7% to 2.2% of samples; no change in the rate | No |
+| A LIFO pool of coroutine frames | The allocator fell from 3.7% to 2.2% of samples; no change in the rate | No, until [later](fuse-dispatch.md) |
 | An entry timeout of 1 s for directories, unsafely | 10,093 to 9,828/s; the generator's CPU fell from 398 to 308 µs | No |
 
 The last result was the surprise. It removes six of 14 requests, but none from the serial section,

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "runtime/frame_pool.h"
 #include "runtime/scheduler.h"
 
 namespace tandemfs {
@@ -103,6 +104,12 @@ class [[nodiscard]] Task {
 
     // NOLINTNEXTLINE(modernize-use-equals-default): a defaulted one would zero the whole object.
     promise_type() {}
+
+    // NOLINTNEXTLINE(misc-new-delete-overloads): a coroutine prefers the sized operator delete.
+    static void* operator new(size_t byte_count) { return FramePool::allocate_frame(byte_count); }
+    static void operator delete(void* frame, size_t byte_count) {
+      FramePool::free_frame(frame, byte_count);
+    }
 
     Task get_return_object() {
       return Task(std::coroutine_handle<promise_type>::from_promise(*this));

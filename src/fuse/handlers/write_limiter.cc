@@ -19,14 +19,21 @@ constexpr Duration kProgressTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-Task<Status> WriteLimiter::begin_write(size_t byte_count, Bytes& message, Event& is_awaited) {
+ReadyOrTask<Status> WriteLimiter::begin_write(size_t byte_count, Bytes& message,
+                                              Event& is_awaited) {
   if (byte_count > kMaxUnlimitedWriteBytes &&
       (!queue_.empty() || active_bytes_ + byte_count > kMaxActiveBytes)) {
-    queued_write_count.add();
-    const SpooledBytes spooled(std::exchange(message, {}));
-    co_await wait_for_turn(byte_count, is_awaited);
-    message = CO_TRY(spooled.read_bytes());
+    return queue_write(byte_count, message, is_awaited);
   }
+  active_bytes_ += byte_count;
+  return Status();
+}
+
+Task<Status> WriteLimiter::queue_write(size_t byte_count, Bytes& message, Event& is_awaited) {
+  queued_write_count.add();
+  const SpooledBytes spooled(std::exchange(message, {}));
+  co_await wait_for_turn(byte_count, is_awaited);
+  message = CO_TRY(spooled.read_bytes());
   active_bytes_ += byte_count;
   co_return {};
 }

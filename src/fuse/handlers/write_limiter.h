@@ -4,6 +4,7 @@
 // cannot stay unread in the kernel's queue, where they would delay requests that writes wait for.
 
 #include "fs/node/file_system.h"
+#include "runtime/ready_or_task.h"
 #include "runtime/wait.h"
 
 namespace tandemfs {
@@ -16,7 +17,7 @@ class WriteLimiter {
   // success, the caller must call end_write. Once `is_awaited` is set, the write moves to a second
   // queue with a higher limit: the active writes of two mounts can be appends that wait for each
   // other's queued writes.
-  Task<Status> begin_write(size_t byte_count, Bytes& message, Event& is_awaited);
+  ReadyOrTask<Status> begin_write(size_t byte_count, Bytes& message, Event& is_awaited);
   void end_write(size_t byte_count);
 
  private:
@@ -24,6 +25,7 @@ class WriteLimiter {
     Event is_first;
   };
 
+  Task<Status> queue_write(size_t byte_count, Bytes& message, Event& is_awaited);
   Task<> wait_for_turn(size_t byte_count, Event& is_awaited);
   // Returns when the caller is first in `queue`, and active_bytes_ is at most `max_active_bytes`.
   Task<> wait_in_queue(IntrusiveList<QueuedWrite>& queue, uint64_t max_active_bytes);

@@ -123,6 +123,7 @@ Task<> CacheInvalidator::run_evictions() {
     has_evictions_.reset();
     const std::vector<InodeId> inodes = std::exchange(unlinked_inodes_, {});
     retried_inodes_.insert(inodes.begin(), inodes.end());
+    retry_added_.notify_all();
     co_await evict_unlinked_nodes(find_nodes(inodes));
     if (has_excess_nodes()) {
       excess_eviction_count.add();
@@ -138,6 +139,9 @@ Task<> CacheInvalidator::retry_unlinked_inodes() {
     return !nodes_.find_nodes_of_inode(inode).empty();
   };
   while (true) {
+    if (retried_inodes_.empty() && retry_counts_.empty()) {
+      co_await retry_added_.wait();
+    }
     co_await sleep_for(kRetryInterval);
     std::erase_if(retry_counts_, [&](const auto& entry) { return !has_node(entry.first); });
     for (const InodeId inode : std::exchange(retried_inodes_, {})) {

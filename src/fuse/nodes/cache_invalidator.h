@@ -58,6 +58,7 @@ class CacheInvalidator {
   std::set<InodeId> retried_inodes_;          // The unlinked inodes that may still have a node.
   std::map<InodeId, uint64_t> retry_counts_;  // Since the last RELEASE.
   Event has_evictions_;
+  WaitQueue retry_added_;
   TaskScope tasks_;
 };
 
