@@ -15,7 +15,6 @@ namespace tandemfs {
 namespace {
 
 Counter request_counter("block.client.requests");
-Counter omitted_byte_counter("block.client.omitted_zero_bytes");
 Counter ping_counter("block.client.pings");
 Counter timeout_counter("block.client.timeouts");
 
@@ -29,14 +28,12 @@ uint16_t get_request_flags(Durability durability) {
          (durability == Durability::kStreamed ? nbd::kRequestStreamed : 0);
 }
 
-// Returns `data` without its trailing sectors of zeros, which are most of a typical directory page.
-ByteSpan remove_zero_sectors(ByteSpan data) {
-  static constexpr std::array<uint8_t, kSectorBytes> kZeros{};
-  while (data.size() >= kSectorBytes &&
-         std::memcmp(data.last(kSectorBytes).data(), kZeros.data(), kSectorBytes) == 0) {
-    data = data.first(data.size() - kSectorBytes);
-  }
-  return data;
+nbd::Request make_batch_request(const WriteBatch& batch, BatchMode mode) {
+  return {.flags = (mode == BatchMode::kDurable ? nbd::kRequestFua : 0) |
+                   (mode == BatchMode::kLazy ? nbd::kRequestLazyReply : 0),
+          .command = nbd::kWriteBatch,
+          .offset = batch.segments.size(),
+          .length = batch.get_encoded_bytes()};
 }
 
 class NbdClient final : public BlockClient {
@@ -44,7 +41,7 @@ class NbdClient final : public BlockClient {
   NbdClient(std::unique_ptr<Stream> stream, nbd::Export served_export, Duration timeout)
       : stream_(std::move(stream)), peer_name_(stream_->get_peer_name()), export_(served_export) {
     std::iota(free_cookies_.rbegin(), free_cookies_.rend(), 0);
-    tasks_.spawn(receive_replies());
+    tasks_.spawn(run_receiver());
     tasks_.spawn(enforce_timeout(timeout));
   }
   ~NbdClient() override { close(); }
@@ -61,16 +58,21 @@ class NbdClient final : public BlockClient {
     co_return Status();
   }
 
-  Task<Status> write_lazily(uint64_t offset, ByteSpan data) override {
-    CO_TRY(co_await execute(nbd::kWrite, nbd::kRequestLazyReply, offset, data.size(), data));
+  Task<Status> write_batch(WriteBatch batch, BatchMode mode, Instant /*due_time*/) override {
+    const nbd::Request request = make_batch_request(batch, mode);
+    CO_TRY(co_await execute(nbd::kWriteBatch, request.flags, request.offset, request.length,
+                            batch.get_segment_bytes(), batch.data));
     co_return Status();
   }
 
-  Task<Status> write_mirrored(uint64_t offset, uint64_t mirror_offset, ByteSpan data,
-                              Instant /*due_time*/) override {
-    CO_TRY(co_await execute(nbd::kWrite, nbd::kRequestFua | nbd::kRequestMirrored, offset,
-                            data.size(), data, mirror_offset));
-    co_return Status();
+  void post_write(PostedWrite& write) override {
+    const nbd::Request request = make_batch_request(write.batch, write.mode);
+    if (has_failed() || !unsent_calls_.empty() || !can_send(request)) {
+      BlockDevice::post_write(write);
+      return;
+    }
+    write.attach(
+        send_request(request, write.batch.get_segment_bytes(), write.batch.data).posted_write);
   }
 
   Task<Status> flush() override {
@@ -154,8 +156,8 @@ class NbdClient final : public BlockClient {
   // Lives in the caller's frame. After it completes, the caller does not touch the client.
   struct Call : ListHook {
     nbd::Request request;
-    uint64_t mirror_offset = 0;
     ByteSpan payload;
+    ByteSpan payload_suffix;
     Call** owner_pointer = nullptr;  // SentRequest::call, while that refers to this object.
     Result<Bytes> result;
     WaitQueue completion;
@@ -178,6 +180,16 @@ class NbdClient final : public BlockClient {
   struct SentRequest {
     std::optional<nbd::Request> request;
     Call* call = nullptr;
+    PostedWrite* posted_write = nullptr;
+
+    void complete(Result<Bytes> result) const {
+      if (call != nullptr) {
+        call->complete(std::move(result));
+      } else if (PostedWrite* const write = posted_write) {
+        write->detach();
+        write->handle_completion(result ? Status() : tl::unexpected(result.error()));
+      }
+    }
   };
 
   struct Failure {
@@ -186,7 +198,8 @@ class NbdClient final : public BlockClient {
   };
 
   Task<Result<Bytes>> execute(nbd::Command command, uint16_t flags, uint64_t offset,
-                              uint64_t length, ByteSpan payload = {}, uint64_t mirror_offset = 0) {
+                              uint64_t length, ByteSpan payload = {},
+                              ByteSpan payload_suffix = {}) {
     if (has_failed()) {
       co_return make_disconnected_error();
     }
@@ -199,7 +212,7 @@ class NbdClient final : public BlockClient {
                     .command = command,
                     .offset = offset,
                     .length = static_cast<uint32_t>(length)};
-    call.mirror_offset = mirror_offset;
+    call.payload_suffix = payload_suffix;
     call.payload = payload;
     if (command == nbd::kPing) {
       unsent_pings_.push_back(call);
@@ -228,77 +241,70 @@ class NbdClient final : public BlockClient {
     }
   }
 
+  bool can_send(const nbd::Request& request) const {
+    return !free_cookies_.empty() &&
+           bytes_in_flight_ + request.get_transfer_bytes() <= nbd::kMaxBytesInFlight;
+  }
+
   void send_calls() {
-    while (!unsent_calls_.empty() && !free_cookies_.empty()) {
+    while (!unsent_calls_.empty() && can_send(unsent_calls_.front().request)) {
       Call& call = unsent_calls_.front();
-      if (bytes_in_flight_ + call.request.get_transfer_bytes() > nbd::kMaxBytesInFlight) {
-        return;
-      }
       call.unlink();
-      bytes_in_flight_ += call.request.get_transfer_bytes();
-      call.request.cookie = free_cookies_.back();
-      free_cookies_.pop_back();
-      SentRequest& sent = sent_requests_[call.request.cookie];
-      sent = {call.request, &call};
+      SentRequest& sent = send_request(call.request, call.payload, call.payload_suffix);
+      sent.call = &call;
       call.owner_pointer = &sent.call;
-      send_request(call.request, call.mirror_offset, call.payload);
     }
   }
 
-  void send_request(nbd::Request request, uint64_t mirror_offset, ByteSpan payload) {
+  SentRequest& send_request(nbd::Request request, ByteSpan payload, ByteSpan payload_suffix) {
     request_counter.add();
-    const ByteSpan prefix = request.command == nbd::kWrite ? remove_zero_sectors(payload) : payload;
-    const bool is_padded = prefix.size() < payload.size();
-    request.flags = request.flags | (is_padded ? nbd::kRequestPadded : 0);
-    stream_->send(get_struct_bytes(request));
-    if (request.is_mirrored()) {
-      stream_->send(get_struct_bytes(nbd::Big64(mirror_offset)));
-    }
-    if (is_padded) {
-      omitted_byte_counter.add(payload.size() - prefix.size());
-      stream_->send(get_struct_bytes(nbd::Big32(prefix.size())));
-    }
-    stream_->send(prefix);
-  }
-
-  Task<> receive_replies() {
-    while (!has_failed()) {
-      if (Status status = co_await receive_reply(); !status) {
-        fail(status.error());
+    bytes_in_flight_ += request.get_transfer_bytes();
+    request.cookie = free_cookies_.back();
+    free_cookies_.pop_back();
+    for (const ByteSpan part : {get_struct_bytes(request), payload, payload_suffix}) {
+      if (!part.empty()) {
+        stream_->send(part);
       }
     }
+    return sent_requests_[request.cookie] = {request};
   }
 
-  // An error fails the client.
-  Task<Status> receive_reply() {
-    co_await stream_->wait_for_input(sizeof(nbd::Reply));
-    const ByteSpan reply_bytes = CO_TRY(stream_->take_input(sizeof(nbd::Reply)));
-    const nbd::Reply reply = *nbd::decode_struct<nbd::Reply>(reply_bytes);
-    has_received_ = true;
-    if (reply.magic != nbd::kReplyMagic || reply.cookie > kPingCookie ||
-        !sent_requests_[reply.cookie].request) {
-      co_return make_error(EPROTO, fmt::format("malformed reply: magic {:#x}, cookie {}",
-                                               reply.magic.value(), reply.cookie.value()));
-    }
-    SentRequest& sent = sent_requests_[reply.cookie];
-    const nbd::Request request = *sent.request;
-    Result<Bytes> result;
-    if (reply.error != nbd::kSuccess) {
-      Error error = CO_TRY(classify_error(request, reply.error));
-      result = tl::unexpected(std::move(error));
-    } else if (request.get_reply_bytes() > 0) {
-      result = co_await nbd::receive_payload(*stream_, request.get_reply_bytes(), &has_received_);
-      if (!result) {
-        co_return tl::unexpected(result.error());
+  Task<> run_receiver() { fail((co_await receive_replies()).error()); }
+
+  // Returns only with an error.
+  Task<Status> receive_replies() {
+    while (true) {
+      co_await stream_->wait_for_input(sizeof(nbd::Reply));
+      const ByteSpan reply_bytes = CO_TRY(stream_->take_input(sizeof(nbd::Reply)));
+      const nbd::Reply reply = *nbd::decode_struct<nbd::Reply>(reply_bytes);
+      has_received_ = true;
+      if (has_failed() || reply.magic != nbd::kReplyMagic || reply.cookie > kPingCookie ||
+          !sent_requests_[reply.cookie].request) {
+        co_return make_error(EPROTO, fmt::format("malformed reply: magic {:#x}, cookie {}",
+                                                 reply.magic.value(), reply.cookie.value()));
       }
+      const nbd::Request request = *sent_requests_[reply.cookie].request;
+      Result<Bytes> result;
+      if (reply.error != nbd::kSuccess) {
+        Error error = CO_TRY(classify_error(request, reply.error));
+        result = tl::unexpected(std::move(error));
+      } else if (request.get_reply_bytes() > 0) {
+        result = co_await nbd::receive_payload(*stream_, request.get_reply_bytes(), &has_received_);
+        if (!result) {
+          co_return tl::unexpected(result.error());
+        }
+      }
+      complete_request(request, std::move(result));
     }
+  }
+
+  void complete_request(const nbd::Request& request, Result<Bytes> result) {
+    SentRequest& sent = sent_requests_[request.cookie];
     sent.request.reset();
-    if (sent.call != nullptr) {
-      sent.call->complete(std::move(result));
-    }
-    if (reply.cookie != kPingCookie) {
+    sent.complete(std::move(result));
+    if (request.cookie != kPingCookie) {
       bytes_in_flight_ -= request.get_transfer_bytes();
-      free_cookies_.push_back(reply.cookie);
+      free_cookies_.push_back(request.cookie);
       send_calls();
     } else {
       complete_calls(sent_pings_, Bytes());
@@ -306,7 +312,6 @@ class NbdClient final : public BlockClient {
         send_ping();
       }
     }
-    co_return Status();
   }
 
   // Returns the error for the caller as a value, and one that fails the client as an error.
@@ -361,9 +366,9 @@ class NbdClient final : public BlockClient {
                        fmt::format("block server {}: {}", peer_name_, cause.to_string())};
     failure_->event.set();
     stream_->close();
-    for (SentRequest& sent : sent_requests_) {
-      if (sent.call != nullptr) {
-        sent.call->complete(make_disconnected_error());
+    for (const SentRequest& sent : sent_requests_) {
+      if (sent.request) {
+        sent.complete(make_disconnected_error());
       }
     }
     for (IntrusiveList<Call>* calls : {&unsent_calls_, &sent_pings_, &unsent_pings_}) {

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "block/write_batch.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
 #include "runtime/task_scope.h"
@@ -14,6 +15,37 @@ enum class Durability : uint8_t {
   // As kDurable, for bulk data, where bandwidth matters more than latency and caching. No other
   // write may overlap it while it is in progress.
   kStreamed,
+};
+
+// The state of BlockDevice::post_write, which its owner can reuse once it has completed. Its
+// destruction cancels the completion, and may or may not cancel the write.
+class PostedWrite {
+ public:
+  PostedWrite() = default;
+  PostedWrite(const PostedWrite&) = delete;
+  PostedWrite& operator=(const PostedWrite&) = delete;
+  virtual ~PostedWrite() { detach(); }
+
+  // Never called from within post_write. It may post, but must not destroy this object or the
+  // device.
+  virtual void handle_completion(const Status& status) = 0;
+
+  // For the device: `reference` points to this object until `detach` or its destruction.
+  void attach(PostedWrite*& reference) { *(reference_ = &reference) = this; }
+  void detach() {
+    if (reference_ != nullptr) {
+      *std::exchange(reference_, nullptr) = nullptr;
+    }
+  }
+
+  WriteBatch batch;  // What it refers to must stay valid until the completion.
+  BatchMode mode = BatchMode::kVolatile;
+
+ private:
+  friend class BlockDevice;
+
+  PostedWrite** reference_ = nullptr;
+  TaskScope tasks_;
 };
 
 // An array of sectors: the array as a node sees it, an image file, or a simulated disk.
@@ -31,30 +63,21 @@ class BlockDevice {
   virtual uint64_t get_size() const = 0;
   virtual Task<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
   virtual Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) = 0;
-  // A kVolatile write that may return only with a durable write of this caller that is in progress,
-  // which saves a reply and a wakeup.
-  virtual Task<Status> write_lazily(uint64_t offset, ByteSpan data) {
-    return write(offset, data, Durability::kVolatile);
-  }
   // A kDurable write whose result is not needed before `due_time`. It may return as late as that,
   // which saves a wakeup.
   virtual Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant /*due_time*/) {
     return write(offset, data, Durability::kDurable);
   }
-  // As write_durably_by, to two ranges that do not overlap. They share one flush, and a crash may
-  // tear either or both.
-  virtual Task<Status> write_mirrored(uint64_t offset, uint64_t mirror_offset, ByteSpan data,
-                                      Instant due_time) {
-    Status mirror_status;
-    const auto write_mirror = [&]() -> Task<> {
-      mirror_status = co_await write_durably_by(mirror_offset, data, due_time);
-    };
-    TaskScope scope;
-    scope.spawn(write_mirror());
-    const Status status = co_await write_durably_by(offset, data, due_time);
-    co_await scope.join();
-    co_return status ? mirror_status : status;
-  }
+  // `batch` must be one that WriteBatch::decode accepts. Its segments take effect in any order.
+  // `due_time` is as for write_durably_by.
+  virtual Task<Status> write_batch(WriteBatch batch, BatchMode mode, Instant due_time);
+  // As write_batch. Over a BlockClient it needs no allocation and no coroutine. It is not ordered
+  // with other calls.
+  virtual void post_write(PostedWrite& write);
+  // The part of the default write_batch that writes `sectors` of the aligned `block`. By default it
+  // reads and rewrites the other sectors.
+  virtual Task<Status> write_sectors(uint64_t offset, ByteSpan block, SectorMask sectors,
+                                     Durability durability);
   // Makes durable every write, from any client, that completed before the call.
   virtual Task<Status> flush() = 0;
   // Deallocates a range, whose content is then unspecified.

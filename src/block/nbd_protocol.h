@@ -38,11 +38,7 @@ inline constexpr uint16_t kExportMultiConnection = 1 << 8;
 
 inline constexpr uint16_t kRequestFua = 1 << 0;
 inline constexpr uint16_t kRequestStreamed = 1 << 15;   // An extension: Durability::kStreamed.
-inline constexpr uint16_t kRequestLazyReply = 1 << 14;  // An extension: BlockDevice::write_lazily.
-// An extension of writes: the payload is a Big32 count and that many bytes. The rest is zeros.
-inline constexpr uint16_t kRequestPadded = 1 << 13;
-// An extension of FUA writes, BlockDevice::write_mirrored: a Big64 offset precedes the payload.
-inline constexpr uint16_t kRequestMirrored = 1 << 12;
+inline constexpr uint16_t kRequestLazyReply = 1 << 14;  // An extension: BatchMode::kLazy.
 
 // The enumerations are unscoped because peers may send any value.
 enum Option : uint32_t {
@@ -78,6 +74,7 @@ enum Command : uint16_t {
   kRegister = 0x7402,
   kFence = 0x7403,
   kCompareAndWrite = 0x7404,
+  kWriteBatch = 0x7405,  // The offset field is the segment count.
   kExtend = 0x7410,
   kAllocate = 0x7411,
 };
@@ -148,10 +145,10 @@ struct Request {
   Big64 offset = 0;
   Big32 length = 0;
 
+  bool is_write() const { return command == kWrite || command == kWriteBatch; }
   bool has_payload() const {
-    return command == kWrite || command == kRegister || command == kCompareAndWrite;
+    return is_write() || command == kRegister || command == kCompareAndWrite;
   }
-  bool is_mirrored() const { return command == kWrite && (flags & kRequestMirrored) != 0; }
   // The size of the reply's payload if the request succeeds.
   uint32_t get_reply_bytes() const {
     if (command == kFence) {

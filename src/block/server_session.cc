@@ -14,8 +14,7 @@ Counter read_counter("block.server.reads");
 Counter durable_write_counter("block.server.durable_writes");
 Counter volatile_write_counter("block.server.volatile_writes");
 Counter lazy_reply_counter("block.server.lazy_replies");
-Counter written_byte_counter("block.server.written_bytes");
-Counter mirrored_byte_counter("block.server.mirrored_bytes");  // Not part of written_bytes.
+Counter written_byte_counter("block.server.written_bytes");  // As sent.
 Counter flush_counter("block.server.flushes");
 Counter fence_counter("block.server.fences");
 Counter fenced_write_counter("block.server.fenced_writes");
@@ -34,26 +33,11 @@ int get_error_code(const Result<T>& result) {
 }
 
 bool needs_durability(const nbd::Request& request) {
-  if (request.command == nbd::kWrite || request.command == nbd::kCompareAndWrite ||
+  if (request.is_write() || request.command == nbd::kCompareAndWrite ||
       request.command == nbd::kTrim) {
     return (request.flags & nbd::kRequestFua) != 0;
   }
   return request.command == nbd::kFlush;
-}
-
-bool is_padded_write(const nbd::Request& request) {
-  return request.command == nbd::kWrite && (request.flags & nbd::kRequestPadded) != 0;
-}
-
-Task<Result<Bytes>> receive_padded_payload(Stream& stream, uint32_t length) {
-  const uint32_t sent_bytes = CO_TRY(co_await nbd::receive_struct<nbd::Big32>(stream));
-  if (sent_bytes > length) {
-    co_return make_error(
-        EPROTO, fmt::format("padded write of length {} has a payload of {}", length, sent_bytes));
-  }
-  Bytes payload = CO_TRY(co_await nbd::receive_payload(stream, sent_bytes));
-  payload.resize(length);
-  co_return payload;
 }
 
 void record_latency(const nbd::Request& request, Duration latency) {
@@ -61,7 +45,7 @@ void record_latency(const nbd::Request& request, Duration latency) {
     durable_latency.record(latency);
   } else if (request.command == nbd::kRead) {
     read_latency.record(latency);
-  } else if (request.command == nbd::kWrite) {
+  } else if (request.is_write()) {
     write_latency.record(latency);
   } else if (request.command == nbd::kTrim) {
     trim_latency.record(latency);
@@ -122,14 +106,8 @@ Task<Status> ServerSession::receive_requests() {
       throttled_request_counter.add();
       co_await capacity_waiters_.wait();
     }
-    uint64_t mirror_offset = 0;
-    if (request.is_mirrored()) {
-      mirror_offset = CO_TRY(co_await nbd::receive_struct<nbd::Big64>(stream_));
-    }
     Bytes payload;
-    if (is_padded_write(request)) {
-      payload = CO_TRY(co_await receive_padded_payload(stream_, request.length));
-    } else if (request.has_payload()) {
+    if (request.has_payload()) {
       payload = CO_TRY(co_await nbd::receive_payload(stream_, request.length));
     }
     if (request.command == nbd::kRegister) {
@@ -143,13 +121,15 @@ Task<Status> ServerSession::receive_requests() {
     ++requests_in_flight_;
     durable_requests_in_flight_ += needs_durability(request) ? 1 : 0;
     bytes_in_flight_ += transfer_bytes;
-    operations_.spawn(run_operation(
-        {request, std::move(payload), registration_, stream_.get_arrival_time(), mirror_offset}));
+    operations_.spawn_inline(
+        run_operation({request, std::move(payload), registration_, stream_.get_arrival_time()}));
   }
 }
 
 Task<> ServerSession::run_operation(Operation operation) {
-  const Result<Bytes> result = co_await execute(operation);
+  Task<Result<Bytes>> execution =
+      operation.request.command == nbd::kWriteBatch ? write_batch(operation) : execute(operation);
+  const Result<Bytes> result = co_await execution;
   if (const Instant reply_time = operation.arrival_time + flush_latency_;
       result && needs_durability(operation.request) && get_time() < reply_time) {
     co_await sleep_until(reply_time);
@@ -165,9 +145,8 @@ Task<> ServerSession::run_operation(Operation operation) {
   }
   // The check follows the execution, because a read may return what a successor has written. A
   // fence would have rejected a durable write.
-  bool is_confirmed =
-      confirmer_ == nullptr ||
-      (result && operation.request.command == nbd::kWrite && needs_durability(operation.request));
+  bool is_confirmed = confirmer_ == nullptr || (result && operation.request.is_write() &&
+                                                needs_durability(operation.request));
   while (!is_closed_ && !(is_confirmed && fence_store_.is_boot_current())) {
     if (!is_confirmed) {
       is_confirmed = co_await confirmer_->confirm_ownership();
@@ -186,10 +165,7 @@ Task<> ServerSession::run_operation(Operation operation) {
 
 Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
   const nbd::Request& request = operation.request;
-  const uint16_t known_flags =
-      nbd::kRequestFua | nbd::kRequestStreamed | nbd::kRequestLazyReply |
-      (request.command == nbd::kWrite ? nbd::kRequestPadded | nbd::kRequestMirrored : 0);
-  if ((request.flags & ~known_flags) != 0) {
+  if ((request.flags & ~(nbd::kRequestFua | nbd::kRequestStreamed)) != 0) {
     co_return make_error(nbd::kErrorInvalid);
   }
   switch (request.command) {
@@ -216,8 +192,7 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
     if (!operation.registration) {
       co_return make_error(nbd::kErrorNotPermitted);
     }
-    Task<Status> change = request.is_mirrored() ? write_mirrored(operation) : modify(operation);
-    CO_TRY(co_await std::move(change));
+    CO_TRY(co_await modify(operation));
   }
   if (request.command == nbd::kFlush ||
       (request.command == nbd::kTrim && needs_durability(request))) {
@@ -329,30 +304,37 @@ Task<Status> ServerSession::modify(const Operation& operation) {
   co_return report_device_error(co_await transfer, request);
 }
 
-Task<Status> ServerSession::write_mirrored(const Operation& operation) {
+Task<Result<Bytes>> ServerSession::write_batch(const Operation& operation) {
   const nbd::Request& request = operation.request;
-  const uint64_t offset = request.offset;
-  const uint64_t length = request.length;
-  CO_TRY(check_range(offset, length, nbd::kErrorNoSpace));
-  CO_TRY(check_range(operation.mirror_offset, length, nbd::kErrorNoSpace));
-  const auto [low_offset, high_offset] = std::minmax(offset, operation.mirror_offset);
-  if (!needs_durability(request) || high_offset - low_offset < length) {
+  if ((request.flags & ~(nbd::kRequestFua | nbd::kRequestLazyReply)) != 0) {
     co_return make_error(nbd::kErrorInvalid);
   }
-  // One entry covers both ranges, because two could deadlock with a conditional write.
-  WriteRegistry::Write write(registry_, *operation.registration, low_offset,
-                             high_offset + length - low_offset, /*is_exclusive=*/false);
+  if (!operation.registration) {
+    co_return make_error(nbd::kErrorNotPermitted);
+  }
+  const WriteBatch batch =
+      CO_TRY(WriteBatch::decode(operation.payload, request.offset, device_.get_size()));
+  // One entry covers all segments, because several could deadlock with a conditional write.
+  uint64_t begin = UINT64_MAX;
+  uint64_t end = 0;
+  for (const WriteSegment& segment : batch.segments) {
+    begin = std::min<uint64_t>(begin, segment.offset);
+    end = std::max(end, segment.offset + segment.length);
+  }
+  WriteRegistry::Write write(registry_, *operation.registration, begin, end - begin,
+                             /*is_exclusive=*/false);
   if (!co_await write.admit()) {
     fenced_write_counter.add();
     co_return make_error(nbd::kErrorStale);
   }
-  durable_write_counter.add();
-  written_byte_counter.add(length);
-  mirrored_byte_counter.add(length);
-  co_return report_device_error(
-      co_await device_.write_mirrored(offset, operation.mirror_offset, operation.payload,
-                                      operation.arrival_time + flush_latency_),
-      request);
+  const bool is_durable = needs_durability(request);
+  (is_durable ? durable_write_counter : volatile_write_counter).add();
+  written_byte_counter.add(request.length);
+  CO_TRY(report_device_error(
+      co_await device_.write_batch(batch, is_durable ? BatchMode::kDurable : BatchMode::kVolatile,
+                                   operation.arrival_time + flush_latency_),
+      request));
+  co_return Bytes();
 }
 
 Status ServerSession::register_writer(ByteSpan payload) {

@@ -37,7 +37,6 @@ class ServerSession {
     // As of arrival: a later registration must not revive a write of a fenced one.
     std::optional<Registration> registration;
     Instant arrival_time;
-    uint64_t mirror_offset = 0;  // If request.is_mirrored().
   };
 
   Task<Status> receive_requests();
@@ -49,7 +48,7 @@ class ServerSession {
   Task<Result<Bytes>> allocate_range(const Operation& operation);
   Task<Result<Bytes>> extend(const Operation& operation);
   Task<Status> modify(const Operation& operation);
-  Task<Status> write_mirrored(const Operation& operation);
+  Task<Result<Bytes>> write_batch(const Operation& operation);
 
   Status register_writer(ByteSpan payload);
   Status check_not_fenced(const std::optional<Registration>& registration) const;

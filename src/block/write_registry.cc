@@ -13,6 +13,11 @@ Counter conflict_wait_counter("block.server.write_conflict_waits");
 
 constexpr Duration kPollInterval = std::chrono::microseconds(250);
 
+Task<bool> wait_until_cancelled() {
+  co_await sleep_until(Instant::max());
+  co_return false;
+}
+
 }  // namespace
 
 WriteRegistry::Write::Write(WriteRegistry& registry, Registration registration, uint64_t offset,
@@ -31,22 +36,23 @@ WriteRegistry::Write::~Write() {
   }
 }
 
-Task<bool> WriteRegistry::Write::admit() {
-  {
-    std::unique_lock lock(registry_.mutex_);
-    if (!registry_.is_admitting_) {
-      lock.unlock();
-      co_await sleep_until(Instant::max());
-    }
-    if (!registry_.is_current(registration_)) {
-      co_return false;
-    }
-    registry_.writes_.push_back(*this);
-    registry_.exclusive_count_ += is_exclusive_ ? 1 : 0;
-    if (registry_.exclusive_count_ == 0) {
-      co_return true;
-    }
+ReadyOrTask<bool> WriteRegistry::Write::admit() {
+  const std::lock_guard lock(registry_.mutex_);
+  if (!registry_.is_admitting_) {
+    return wait_until_cancelled();
   }
+  if (!registry_.is_current(registration_)) {
+    return false;
+  }
+  registry_.writes_.push_back(*this);
+  registry_.exclusive_count_ += is_exclusive_ ? 1 : 0;
+  if (registry_.exclusive_count_ == 0) {
+    return true;
+  }
+  return wait_for_earlier_conflicts();
+}
+
+Task<bool> WriteRegistry::Write::wait_for_earlier_conflicts() const {
   while (has_earlier_conflict()) {
     conflict_wait_counter.add();
     co_await sleep_for(kPollInterval);

@@ -17,6 +17,7 @@
 
 #include "block/adaptive_mutex.h"
 #include "block/block_client.h"
+#include "runtime/ready_or_task.h"
 
 namespace tandemfs {
 
@@ -33,11 +34,12 @@ class WriteRegistry {
     ~Write();
 
     // Returns false if the registration is not current; otherwise waits for conflicting writes.
-    Task<bool> admit();
+    ReadyOrTask<bool> admit();
 
    private:
     friend class WriteRegistry;
 
+    Task<bool> wait_for_earlier_conflicts() const;
     bool has_earlier_conflict() const;
 
     WriteRegistry& registry_;

@@ -71,21 +71,21 @@ Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32
   return *header;
 }
 
+void seal_record(Bytes& record, RecordHeader header, bool has_parity) {
+  header.record_bytes = get_record_bytes(record.size() - sizeof(header));
+  if (has_parity) {
+    record.resize(header.record_bytes - sizeof(ByteParity));
+    append_parity(record);
+  }
+  record.resize(header.record_bytes);
+  header.body_checksum = compute_body_checksum(record, header.journal_id);
+  header.header_checksum = compute_header_checksum(get_struct_bytes(header), header.journal_id);
+  std::memcpy(record.data(), &header, sizeof(header));
+}
+
 Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_sequence,
                     const RecordBody& body, bool has_parity) {
-  uint64_t body_bytes = body.blocks.size() * kEncodedBlockBytes;
-  for (const ByteSpan image : body.images) {
-    body_bytes += image.size();
-  }
-  RecordHeader header{.journal_id = journal_id,
-                      .sequence = sequence,
-                      .durable_sequence = durable_sequence,
-                      .record_bytes = get_record_bytes(body_bytes),
-                      .page_count = static_cast<uint32_t>(body.images.size()),
-                      .block_count = static_cast<uint32_t>(body.blocks.size())};
-  Bytes record;
-  record.reserve(header.record_bytes);
-  record.resize(sizeof(header));
+  Bytes record(sizeof(RecordHeader));
   for (const ByteSpan image : body.images) {
     append_bytes(record, image);
   }
@@ -93,14 +93,13 @@ Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_seq
     append_struct<BlockDescriptor>(record, block);
     append_bytes(record, block.content);
   }
-  record.resize(header.record_bytes - sizeof(ByteParity));
-  if (has_parity) {
-    append_parity(record);
-  }
-  record.resize(header.record_bytes);
-  header.body_checksum = compute_body_checksum(record, journal_id);
-  header.header_checksum = compute_header_checksum(get_struct_bytes(header), journal_id);
-  std::memcpy(record.data(), &header, sizeof(header));
+  seal_record(record,
+              {.journal_id = journal_id,
+               .sequence = sequence,
+               .durable_sequence = durable_sequence,
+               .page_count = static_cast<uint32_t>(body.images.size()),
+               .block_count = static_cast<uint32_t>(body.blocks.size())},
+              has_parity);
   return record;
 }
 

@@ -86,6 +86,10 @@ constexpr uint64_t get_record_bytes(uint64_t body_bytes) {
   return round_up(sizeof(RecordHeader) + body_bytes + sizeof(ByteParity), kSectorBytes);
 }
 
+// Completes `record`, which is the space for its header, its pages and its blocks. `header` lacks
+// only the length and the checksums.
+void seal_record(Bytes& record, RecordHeader header, bool has_parity);
+
 Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_sequence,
                     const RecordBody& body, bool has_parity = true);
 

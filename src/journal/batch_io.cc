@@ -68,7 +68,7 @@ uint64_t get_total_length(std::span<const DiskWrite> adjacent_writes) {
   return last.address + last.length - adjacent_writes.front().address;
 }
 
-Task<Status> write_adjacent(BlockDevice& device, std::span<const DiskWrite> writes, bool is_lazy) {
+Task<Status> write_adjacent(BlockDevice& device, std::span<const DiskWrite> writes) {
   const uint64_t address = writes.front().address;
   Bytes buffer;
   buffer.reserve(get_total_length(writes));
@@ -76,8 +76,7 @@ Task<Status> write_adjacent(BlockDevice& device, std::span<const DiskWrite> writ
     append_bytes(buffer, *write.content);
     buffer.resize(write.address + write.length - address);
   }
-  co_return co_await (is_lazy ? device.write_lazily(address, buffer)
-                              : device.write(address, buffer, Durability::kVolatile));
+  co_return co_await device.write(address, buffer, Durability::kVolatile);
 }
 
 }  // namespace
@@ -114,14 +113,12 @@ DiskWrite make_page_write(SharedBytes image) {
   return {header.address, get_page_bytes(header.type), std::move(image)};
 }
 
-Task<Status> write_ranges(BlockDevice& device, std::vector<DiskWrite> writes, uint64_t burst_bytes,
-                          bool is_lazy) {
+Task<Status> write_ranges(BlockDevice& device, std::vector<DiskWrite> writes,
+                          uint64_t burst_bytes) {
   std::ranges::sort(writes, {}, &DiskWrite::address);
   std::span<const DiskWrite> remaining = writes;
   std::vector<std::span<const DiskWrite>> burst;
-  const auto write_request = [&](size_t index) {
-    return write_adjacent(device, burst[index], is_lazy);
-  };
+  const auto write_request = [&](size_t index) { return write_adjacent(device, burst[index]); };
   while (!remaining.empty()) {
     burst.clear();
     for (uint64_t cost = 0; cost < burst_bytes && !remaining.empty();) {

@@ -36,9 +36,8 @@ DiskWrite make_page_write(SharedBytes image);
 constexpr uint64_t get_burst_cost(uint64_t length) { return std::max(length, kBlockBytes); }
 
 // Performs `writes`, which must not overlap, as volatile writes in no particular order, with about
-// `burst_bytes` in flight. `is_lazy` selects BlockDevice::write_lazily.
-Task<Status> write_ranges(BlockDevice& device, std::vector<DiskWrite> writes, uint64_t burst_bytes,
-                          bool is_lazy = false);
+// `burst_bytes` in flight.
+Task<Status> write_ranges(BlockDevice& device, std::vector<DiskWrite> writes, uint64_t burst_bytes);
 
 // For callers that do not share their connection with journal writes.
 inline constexpr uint64_t kBulkBurstBytes = 2 * kMebibyte;

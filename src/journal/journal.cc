@@ -24,8 +24,7 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "format/page.h"
-#include "journal/journal_area.h"
-#include "journal/write_back.h"
+#include "journal/pending_record.h"
 #include "runtime/latency_histogram.h"
 
 namespace tandemfs {
@@ -50,9 +49,9 @@ Counter ring_full_count("journal.ring_full");
 Counter capacity_wait_count("journal.capacity_waits");
 LatencyHistogram write_latency("journal.write");
 
-Durability get_commit_durability() {
-  return is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush) ? Durability::kVolatile
-                                                             : Durability::kDurable;
+BatchMode get_commit_mode() {
+  return is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush) ? BatchMode::kVolatile
+                                                             : BatchMode::kDurable;
 }
 
 // For the coordinator's records and the slot. Returns false after ENOSPC for the slot. Any other
@@ -70,26 +69,6 @@ Task<bool> allocate_backing_for_slot(BlockDevice& device, const JournalArea& are
 struct Boundary {
   uint64_t sequence = 0;
   uint64_t position = 0;
-};
-
-struct RecordEntry {
-  HomeUpdate update;
-  // For data only.
-  uint64_t inode_address = 0;
-  uint64_t data_epoch = 0;
-
-  uint64_t get_encoded_bytes() const {
-    return update.is_data ? kEncodedBlockBytes : update.content->size();
-  }
-};
-
-struct Record {
-  std::vector<RecordEntry> entries;
-  uint64_t body_bytes = 0;
-  Instant commit_deadline;
-  SharedBytes encoded;  // Set once the record is issued.
-  uint32_t pending_write_count = 0;
-  WaitQueue durability_waiters;
 };
 
 class RingJournal final : public Journal {
@@ -127,49 +106,56 @@ class RingJournal final : public Journal {
     co_return has_backing_ ? Status() : make_error(ENOSPC);
   }
 
+  bool has_capacity() const override {
+    return undurable_bytes_ <= std::min(kMaxUndurableBytes, area_.get_ring_bytes() / 2);
+  }
+
   Task<> wait_for_capacity() override {
-    while (undurable_bytes_ > std::min(kMaxUndurableBytes, area_.get_ring_bytes() / 2)) {
+    while (!has_capacity()) {
       capacity_wait_count.add();
-      co_await records_.front().durability_waiters.wait();
+      co_await records_.front()->durability_waiters.wait();
     }
   }
 
-  uint64_t append(std::vector<PageUpdate> pages, std::vector<DataUpdate> data) override {
+  uint64_t append(std::span<const PageUpdate> pages, std::span<const DataUpdate> data) override {
     CHECK(!is_closed_);
     const uint64_t transaction_bytes = measure_transaction(pages, data);
     if (transaction_bytes == 0) {
       return get_appended_sequence();
     }
     transaction_count.add();
-    if (has_open_record_ && records_.back().body_bytes + transaction_bytes > get_seal_bytes()) {
-      seal_record();
-      request_durability(get_appended_sequence());
+    if (has_open_record_ &&
+        records_.back()->max_body_bytes + transaction_bytes > get_seal_bytes()) {
+      commit_open_record();
     }
     if (!has_open_record_) {
       open_record();
     }
     const uint64_t sequence = get_appended_sequence();
-    for (PageUpdate& page : pages) {
-      add_entry({.update = {make_page_write(std::move(page.image)), page.owner, sequence, false}});
+    for (const PageUpdate& page : pages) {
+      add_entry(page.owner, {{get_page_header(*page.image).address, page.image, sequence}});
     }
-    for (DataUpdate& block : data) {
-      DiskWrite write{block.address, kBlockBytes, std::move(block.block)};
-      add_entry({.update = {std::move(write), block.owner, sequence, true},
-                 .inode_address = block.inode_address,
-                 .data_epoch = block.data_epoch});
+    for (const DataUpdate& block : data) {
+      add_entry(block.owner, {{block.address, block.block, sequence, /*is_data=*/true},
+                              block.inode_address,
+                              block.data_epoch});
     }
-    if (records_.back().body_bytes >= get_seal_bytes()) {
-      seal_record();
-      request_durability(get_appended_sequence());
+    if (records_.back()->max_body_bytes >= get_seal_bytes()) {
+      commit_open_record();
     }
     return sequence;
   }
 
-  Task<> wait_until_durable(uint64_t sequence) override {
-    request_durability(sequence);
-    while (durable_.sequence < sequence) {
-      co_await get_record(sequence).durability_waiters.wait();
+  WaitQueue* request_durability(uint64_t sequence) override {
+    if (sequence <= durable_.sequence) {
+      return nullptr;
     }
+    CHECK(sequence <= get_appended_sequence());
+    if (sequence > durability_target_) {
+      durability_target_ = sequence;
+      commit_waiters_.notify_all();
+    }
+    return &get_record(sequence).durability_waiters;
   }
 
   JournalTail copy_tail() const override {
@@ -179,10 +165,9 @@ class RingJournal final : public Journal {
             .has_records_in_flight = issued_.sequence > durable_.sequence};
   }
 
-  Task<> write_home(uint64_t owner) override {
-    const uint64_t sequence = write_back_.get_dirty_sequence(owner);
-    co_await wait_until_durable(sequence);
-    co_await write_back_.write_owner(owner, sequence);
+  WaitQueue* request_write_home(uint64_t owner, uint64_t sequence) override {
+    WaitQueue* const queue = request_durability(sequence);
+    return queue != nullptr ? queue : write_back_.request_owner(owner, sequence);
   }
 
   Task<> write_all_home() override {
@@ -200,11 +185,24 @@ class RingJournal final : public Journal {
   }
 
  private:
+  // One request of a record.
+  struct RecordWrite final : PostedWrite {
+    void handle_completion(const Status& status) override {
+      journal->complete_write(*this, status);
+    }
+
+    RingJournal* journal = nullptr;
+    uint64_t sequence = 0;
+    std::vector<WriteSegment> segments;
+  };
+
   uint64_t get_seal_bytes() const {
     return std::min(kMaxSharedRecordBytes, area_.get_ring_bytes() / 8);
   }
   uint64_t get_checkpoint_bytes() const { return area_.get_ring_bytes() / 4; }
-  Record& get_record(uint64_t sequence) { return records_[sequence - durable_.sequence - 1]; }
+  PendingRecord& get_record(uint64_t sequence) {
+    return *records_[sequence - durable_.sequence - 1];
+  }
 
   // Checks the contract of append, since replay cannot apply a record that violates it.
   uint64_t measure_transaction(std::span<const PageUpdate> pages,
@@ -225,48 +223,39 @@ class RingJournal final : public Journal {
   }
 
   void open_record() {
-    records_.emplace_back().entries.reserve(8);
+    records_.push_back(&record_pool_.acquire());
     has_open_record_ = true;
-    records_.back().commit_deadline = get_time() + options_.commit_delay;
+    records_.back()->commit_deadline = get_iteration_time() + options_.commit_delay;
     commit_waiters_.notify_all();
   }
 
-  void request_durability(uint64_t sequence) {
-    CHECK(sequence <= get_appended_sequence());
-    if (sequence > durability_target_) {
-      durability_target_ = sequence;
-      commit_waiters_.notify_all();
-    }
+  void commit_open_record() {
+    has_open_record_ = false;
+    request_durability(get_appended_sequence());
   }
 
-  void add_entry(RecordEntry entry) {
-    write_back_.add_appended(entry.update);
-    Record& record = records_.back();
-    record.body_bytes += entry.get_encoded_bytes();
-    undurable_bytes_ += entry.get_encoded_bytes();
-    const auto [index, is_new] =
-        open_entry_indexes_.emplace(entry.update.address, record.entries.size());
-    if (is_new) {
+  void add_entry(uint64_t owner, RecordEntry entry) {
+    PendingRecord& record = *records_.back();
+    record.max_body_bytes += entry.get_max_encoded_bytes();
+    undurable_bytes_ += entry.get_max_encoded_bytes();
+    WriteBack::AppendedUpdate& latest =
+        write_back_.begin_append(owner, entry.address, entry.sequence);
+    if (latest.sequence != entry.sequence) {
+      latest = {entry.content, entry.sequence, record.entries.size()};
       record.entries.push_back(std::move(entry));
       return;
     }
-    RecordEntry& replaced = record.entries[index->second];
-    record.body_bytes -= replaced.get_encoded_bytes();
-    undurable_bytes_ -= replaced.get_encoded_bytes();
+    latest.content = entry.content;
+    RecordEntry& replaced = record.entries[latest.entry_index];
+    record.max_body_bytes -= replaced.get_max_encoded_bytes();
+    undurable_bytes_ -= replaced.get_max_encoded_bytes();
     replaced = std::move(entry);
-  }
-
-  void seal_record() {
-    for (const RecordEntry& entry : records_.back().entries) {
-      open_entry_indexes_.erase(entry.update.address);
-    }
-    has_open_record_ = false;
   }
 
   // Runs from the ready queue, so all transactions of one event-loop iteration share a record.
   Task<> run_commits() {
     while (true) {
-      if (get_time() >= get_commit_deadline()) {
+      if (durability_target_ < get_appended_sequence() && get_time() >= get_commit_deadline()) {
         durability_target_ = get_appended_sequence();
       }
       issue_records();
@@ -292,9 +281,8 @@ class RingJournal final : public Journal {
       return false;
     }
     const uint64_t sequence = issued_.sequence + 1;
-    Record& record = get_record(sequence);
-    const uint64_t record_bytes = get_record_bytes(record.body_bytes);
-    const uint64_t end_position = issued_.position + record_bytes;
+    PendingRecord& record = get_record(sequence);
+    const uint64_t end_position = issued_.position + get_record_bytes(record.max_body_bytes);
     // Any record fits in an empty ring, where it overwrites no mirror that replay may need.
     is_ring_full_ = end_position - checkpoint_.position > area_.get_mirror_distance() &&
                     issued_.sequence > checkpoint_.sequence;
@@ -303,27 +291,36 @@ class RingJournal final : public Journal {
       checkpoint_waiters_.notify_all();
       return false;
     }
-    if (has_open_record_ && sequence == get_appended_sequence()) {
-      seal_record();
-    }
-    record.encoded = share_bytes(encode_entries(sequence, !area_.can_mirror(record_bytes)));
-    unmirrored_record_count.add(area_.can_mirror(record_bytes) ? 0 : 1);
+    has_open_record_ &= sequence != get_appended_sequence();
+    record.encode({.journal_id = id_, .sequence = sequence, .durable_sequence = durable_.sequence},
+                  area_);
     record_count.add();
-    record_byte_count.add(record.encoded->size());
-    issued_ = {sequence, end_position};
+    record_byte_count.add(record.encoded.size());
+    issued_ = {sequence, issued_.position + record.encoded.size()};
     update_ring_pressure();
     return true;
   }
 
-  // Writes the last issued record. Each request is a task of its own, so all are sent in ring
-  // order.
+  // Writes the last issued record.
   void start_durable_write() {
     durable_write_count.add();
-    Record& record = get_record(issued_.sequence);
-    const uint64_t length = record.encoded->size();
-    for (const auto& part : area_.split_transfer(issued_.position - length, length)) {
+    PendingRecord& record = get_record(issued_.sequence);
+    record.issue_time = get_iteration_time();
+    const uint64_t length = record.encoded.size();
+    const bool has_mirror =
+        area_.can_mirror(length) && !is_bug_planted(PlantedBug::kOmitRecordMirror);
+    if (!has_mirror) {
+      unmirrored_record_count.add();
+    }
+    for (const auto& part :
+         area_.split_transfer(issued_.position - length, length, WriteBatch::kMaxDataBytes)) {
+      RecordWrite& write = write_pool_.acquire();
+      write.journal = this;
+      write.sequence = issued_.sequence;
+      write.batch = record.make_batch(part, has_mirror, write.segments);
+      write.mode = get_commit_mode();
       ++record.pending_write_count;
-      scope_.spawn(run_write(issued_.sequence, record.encoded, part));
+      device_.post_write(write);
     }
     write_back_.write_expedited_owners(durable_.sequence);
   }
@@ -333,37 +330,16 @@ class RingJournal final : public Journal {
                                   area_.get_ring_bytes() * 3 / 8);
   }
 
-  Bytes encode_entries(uint64_t sequence, bool has_parity) {
-    const std::vector<RecordEntry>& entries = get_record(sequence).entries;
-    RecordBody body;
-    body.images.reserve(entries.size());
-    for (const auto& [update, inode_address, data_epoch] : entries) {
-      if (update.is_data) {
-        body.blocks.push_back({{update.address, inode_address, data_epoch}, *update.content});
-      } else {
-        body.images.emplace_back(*update.content);
-      }
+  void complete_write(RecordWrite& write, const Status& status) {
+    if (!status) {
+      spdlog::debug("write of journal record {} failed: {}", write.sequence,
+                    status.error().to_string());
+      return;
     }
-    return encode_record(id_, sequence, durable_.sequence, body, has_parity);
-  }
-
-  Task<Status> write_part(ByteSpan record, JournalArea::RingPart part) {
-    const ByteSpan bytes = record.subspan(part.offset, part.length);
-    if (!area_.can_mirror(record.size()) || is_bug_planted(PlantedBug::kOmitRecordMirror) ||
-        is_bug_planted(PlantedBug::kAcknowledgeBeforeFlush)) {
-      return device_.write(part.address, bytes, get_commit_durability());
-    }
-    return device_.write_mirrored(part.address, part.mirror_address, bytes, Instant::min());
-  }
-
-  Task<> run_write(uint64_t sequence, SharedBytes buffer, JournalArea::RingPart part) {
-    const Instant start_time = get_time();
-    if (const Status status = co_await write_part(*buffer, part); !status) {
-      spdlog::debug("write of journal record {} failed: {}", sequence, status.error().to_string());
-      co_return;
-    }
-    write_latency.record(get_time() - start_time);
-    --get_record(sequence).pending_write_count;
+    write_pool_.release(write);
+    PendingRecord& record = get_record(write.sequence);
+    write_latency.record(get_iteration_time() - record.issue_time);
+    --record.pending_write_count;
     while (written_sequence_ < issued_.sequence &&
            get_record(written_sequence_ + 1).pending_write_count == 0) {
       ++written_sequence_;
@@ -377,7 +353,7 @@ class RingJournal final : public Journal {
   void retire_records() {
     while (durable_.sequence < written_sequence_ &&
            (durable_.sequence < stated_sequence_ ||
-            area_.can_mirror(records_.front().encoded->size()))) {
+            area_.can_mirror(records_.front()->encoded.size()))) {
       retire_record();
     }
     if (issued_.sequence < get_appended_sequence()) {
@@ -427,20 +403,23 @@ class RingJournal final : public Journal {
   }
 
   void retire_record() {
-    Record& record = records_.front();
+    PendingRecord& record = *records_.front();
     record.durability_waiters.notify_all();
-    for (RecordEntry& entry : record.entries) {
-      write_back_.add_ready(std::move(entry.update));
+    for (HomeUpdate& update : record.entries) {
+      write_back_.add_ready(std::move(update));
     }
-    undurable_bytes_ -= record.body_bytes;
+    undurable_bytes_ -= record.max_body_bytes;
     last_durable_position_ = durable_.position;
-    durable_ = {durable_.sequence + 1, durable_.position + record.encoded->size()};
+    durable_ = {durable_.sequence + 1, durable_.position + record.encoded.size()};
+    record.clear();
+    record_pool_.release(record);
     records_.pop_front();
     if (options_.on_record_durable) {
       options_.on_record_durable(copy_tail());
     }
     if (durable_.sequence > stated_sequence_ &&
-        std::exchange(idle_header_time_, get_time() + kIdleHeaderDelay) == Instant::max()) {
+        std::exchange(idle_header_time_, get_iteration_time() + kIdleHeaderDelay) ==
+            Instant::max()) {
       header_waiters_.notify_all();
     }
     if (checkpoint_deadline_ == Instant::max()) {
@@ -507,11 +486,12 @@ class RingJournal final : public Journal {
   uint64_t last_durable_position_ = 0;  // The start of the last durable record.
   // The last record that is to be durable as soon as possible.
   uint64_t durability_target_ = 0;
-  std::deque<Record> records_;  // Those after durable_.
+  ObjectPool<PendingRecord> record_pool_;
+  ObjectPool<RecordWrite> write_pool_;
+  std::deque<PendingRecord*> records_;  // Those after durable_.
   uint64_t undurable_bytes_ = 0;
 
   bool has_open_record_ = false;
-  boost::unordered_flat_map<uint64_t, size_t> open_entry_indexes_;  // By address.
   WaitQueue commit_waiters_;
 
   Instant checkpoint_deadline_ = Instant::max();
@@ -535,6 +515,19 @@ std::optional<uint64_t> SlotOutcome::find_last_sequence(uint64_t id) const {
   }
   const auto* const found = std::ranges::find(earlier_outcomes, id, &JournalOutcome::journal_id);
   return found != earlier_outcomes.end() ? std::optional(found->last_sequence) : std::nullopt;
+}
+
+Task<> Journal::wait_until_durable(uint64_t sequence) {
+  if (WaitQueue* const queue = request_durability(sequence)) {
+    co_await queue->wait();
+  }
+}
+
+Task<> Journal::write_home(uint64_t owner) {
+  const uint64_t sequence = get_dirty_sequence(owner);
+  while (WaitQueue* const queue = request_write_home(owner, sequence)) {
+    co_await queue->wait();
+  }
 }
 
 Task<Result<SlotOutcome>> Journal::read_outcome(BlockDevice& device, const Superblock& superblock,

@@ -13,7 +13,7 @@
 #include <memory>
 
 #include "journal/journal_tail.h"
-#include "runtime/scheduler.h"
+#include "runtime/wait.h"
 
 namespace tandemfs {
 
@@ -21,6 +21,9 @@ namespace tandemfs {
 struct PageUpdate {
   uint64_t owner = 0;
   SharedBytes image;  // Sealed.
+  // The image that the transaction has read under that lock. It must be null for a newly allocated
+  // page, and may be null for any other, which is then written whole.
+  SharedBytes base;
 };
 
 // One 4 KiB block of file data. Its transaction also updates the inode, under the same owner.
@@ -30,6 +33,8 @@ struct DataUpdate {
   uint64_t data_epoch = 0;
   uint64_t address = 0;
   SharedBytes block;
+  // The block holds nothing that any crash could make live, so it may go home before its record.
+  bool is_new = false;
 };
 
 // How the slot's previous journal ended.
@@ -71,17 +76,20 @@ class Journal {
   // Fails only with ENOSPC.
   virtual Task<Status> allocate_backing() = 0;
 
-  // Waits while the records that are not yet durable exceed their memory limit.
+  // False while the records that are not yet durable exceed their memory limit.
+  virtual bool has_capacity() const = 0;
   virtual Task<> wait_for_capacity() = 0;
 
   // Adds one transaction, of at most half the ring, and returns the sequence of its record.
-  virtual uint64_t append(std::vector<PageUpdate> pages, std::vector<DataUpdate> data) = 0;
+  virtual uint64_t append(std::span<const PageUpdate> pages, std::span<const DataUpdate> data) = 0;
 
   // The sequence of the latest append, or 0.
   virtual uint64_t get_appended_sequence() const = 0;
   virtual uint64_t get_durable_sequence() const = 0;
-  // Starts the write of record `sequence`, whatever else is in flight.
-  virtual Task<> wait_until_durable(uint64_t sequence) = 0;
+  // Starts the write of record `sequence`, whatever else is in flight. Returns null if it is
+  // durable, and otherwise a queue that is notified once, when it is. Wait on it at once or never.
+  virtual WaitQueue* request_durability(uint64_t sequence) = 0;
+  Task<> wait_until_durable(uint64_t sequence);
 
   virtual JournalTail copy_tail() const = 0;
 
@@ -92,8 +100,11 @@ class Journal {
 
   // Wait until the updates appended before the call, of one owner or of all, are durable in the
   // journal and have been written home. The home writes are volatile: neither call flushes.
-  virtual Task<> write_home(uint64_t owner) = 0;
+  Task<> write_home(uint64_t owner);
   virtual Task<> write_all_home() = 0;
+  // One step of write_home, for the updates up to `sequence`. Returns null if they are at home, and
+  // otherwise a queue to wait on before calling again.
+  virtual WaitQueue* request_write_home(uint64_t owner, uint64_t sequence) = 0;
   // Sends the owner's updates home in the same packet as the first record after they are durable.
   virtual void write_home_with_next_record(uint64_t owner) = 0;
 

@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "format/page.h"
+#include "journal/batch_io.h"
 
 namespace tandemfs {
 namespace {
@@ -11,8 +13,8 @@ namespace {
 // Long enough to absorb repeated updates of a page; short enough that little remains to be written
 // when a lock is revoked or the node fails.
 constexpr Duration kWriteBackDelay = std::chrono::milliseconds(200);
-// At 1 GB/s, a journal write queued behind one burst waits for 0.25 ms.
-constexpr uint64_t kBurstBytes = 256 * kKibibyte;
+// At most 256 KiB. At 1 GB/s, a journal write queued behind one request waits for 0.25 ms.
+constexpr size_t kRequestUpdateCount = 64;
 
 Counter home_page_count("journal.home_pages");
 Counter home_block_count("journal.home_blocks");
@@ -21,79 +23,128 @@ Counter background_batch_count("journal.background_batches");
 
 }  // namespace
 
+void WriteBack::Request::add_update(const HomeUpdate& update) {
+  (update.is_data ? home_block_count : home_page_count).add();
+  const ByteSpan content =
+      update.is_data ? remove_trailing_zeros(*update.content) : ByteSpan(*update.content);
+  const size_t data_offset = data.size();
+  visit_sector_runs(update.sectors, [&](uint64_t offset, uint64_t length) {
+    if (offset < content.size()) {
+      append_bytes(data, content.subspan(offset, std::min(length, content.size() - offset)));
+    }
+  });
+  segments.push_back(
+      {.offset = update.address,
+       .length = update.is_data ? kBlockBytes : get_page_bytes(get_page_header(content).type),
+       .data_offset = data_offset,
+       .data_length = data.size() - data_offset,
+       .sectors = update.sectors});
+}
+
+void WriteBack::Request::handle_completion(const Status& status) {
+  if (!status) {
+    spdlog::debug("home write failed: {}", status.error().to_string());
+    return;
+  }
+  segments.clear();
+  clear_for_reuse(data);
+  write_back->request_pool_.release(*this);
+  if (--parent->pending_request_count == 0) {
+    write_back->continue_batch(*parent);
+  }
+}
+
 WriteBack::WriteBack(BlockDevice& device) : device_(device) {
   scope_.spawn(run_background_writes());
 }
 
-void WriteBack::add_appended(const HomeUpdate& update) {
-  Owner& owner = owners_[update.owner];
-  owner.id = update.owner;
-  owner.appended_sequence = update.sequence;
-  DirtyContent& dirty = dirty_contents_[update.address];
-  CHECK(!dirty.content || dirty.owner == update.owner);
-  dirty = {update.owner, update.sequence, update.content};
+WriteBack::AppendedUpdate& WriteBack::begin_append(uint64_t owner, uint64_t address,
+                                                   uint64_t sequence) {
+  DirtyAddress& dirty = dirty_addresses_[address];
+  if (dirty.owner == nullptr) {
+    Owner*& state = owners_[owner];
+    if (state == nullptr) {
+      state = &owner_pool_.acquire();
+      state->id = owner;
+    }
+    dirty.owner = state;
+  }
+  CHECK(dirty.owner->id == owner);
+  dirty.owner->appended_sequence = sequence;
+  return dirty;
 }
 
 void WriteBack::add_ready(HomeUpdate update) {
-  Owner& owner = owners_.at(update.owner);
-  if (owner.ready_updates.empty()) {
+  DirtyAddress& dirty = dirty_addresses_.at(update.address);
+  Owner& owner = *dirty.owner;
+  auto& updates = owner.ready_updates;
+  if (updates.empty()) {
     owner.first_ready_sequence = update.sequence;
-    owner.first_ready_time = get_time();
+    owner.first_ready_time = get_iteration_time();
     if (ready_owners_.empty()) {
       work_waiters_.notify_all();
     }
     ready_owners_.push_back(owner);
   }
-  const uint64_t address = update.address;
-  owner.ready_updates.insert_or_assign(address, std::move(update));
-}
-
-uint64_t WriteBack::get_dirty_sequence(uint64_t owner) const {
-  const auto found = owners_.find(owner);
-  return found == owners_.end() ? 0 : found->second.appended_sequence;
-}
-
-SharedBytes WriteBack::find_dirty(uint64_t owner, uint64_t address) const {
-  const auto found = dirty_contents_.find(address);
-  return found != dirty_contents_.end() && found->second.owner == owner ? found->second.content
-                                                                        : nullptr;
-}
-
-Task<> WriteBack::write_owner(uint64_t owner, uint64_t sequence) {
-  for (auto found = owners_.find(owner); found != owners_.end(); found = owners_.find(owner)) {
-    Owner& state = found->second;
-    if (std::min(state.first_ready_sequence, state.first_batch_sequence) > sequence) {
-      break;
-    }
-    if (!state.is_in_batch()) {
-      owner_batch_count.add();
-      Batch batch;
-      add_to_batch(batch, state);
-      scope_.spawn(write_batch(std::move(batch)));
-    }
-    co_await state.batch_waiters.wait();
+  if (dirty.ready_index < updates.size() && updates[dirty.ready_index].address == update.address) {
+    update.sectors |= updates[dirty.ready_index].sectors;
+    updates[dirty.ready_index] = std::move(update);
+  } else {
+    dirty.ready_index = updates.size();
+    updates.push_back(std::move(update));
   }
 }
 
+WriteBack::Owner* WriteBack::find_owner(uint64_t id) const {
+  const auto found = owners_.find(id);
+  return found == owners_.end() ? nullptr : found->second;
+}
+
+uint64_t WriteBack::get_dirty_sequence(uint64_t owner) const {
+  const Owner* const state = find_owner(owner);
+  return state == nullptr ? 0 : state->appended_sequence;
+}
+
+SharedBytes WriteBack::find_dirty(uint64_t owner, uint64_t address) const {
+  const auto found = dirty_addresses_.find(address);
+  return found != dirty_addresses_.end() && found->second.owner->id == owner ? found->second.content
+                                                                             : nullptr;
+}
+
+WaitQueue* WriteBack::request_owner(uint64_t owner, uint64_t sequence) {
+  Owner* const state = find_owner(owner);
+  if (state == nullptr ||
+      std::min(state->first_ready_sequence, state->first_batch_sequence) > sequence) {
+    return nullptr;
+  }
+  if (!state->is_in_batch()) {
+    owner_batch_count.add();
+    Batch* batch = nullptr;
+    add_to_batch(batch, *state);
+    start_batch(*batch, BatchMode::kVolatile);
+  }
+  return &state->batch_waiters;
+}
+
 void WriteBack::write_expedited_owners(uint64_t ready_sequence) {
-  Batch batch{.is_lazy = true};
+  Batch* batch = nullptr;
   std::erase_if(expedited_owners_, [&](const auto& expedited) {
     const auto [id, sequence] = expedited;
     if (sequence > ready_sequence) {
       return false;
     }
-    const auto found = owners_.find(id);
-    if (found == owners_.end() || found->second.first_ready_sequence > sequence) {
+    Owner* const owner = find_owner(id);
+    if (owner == nullptr || owner->first_ready_sequence > sequence) {
       return true;
     }
-    if (found->second.is_in_batch()) {
+    if (owner->is_in_batch()) {
       return false;
     }
-    add_to_batch(batch, found->second);
+    add_to_batch(batch, *owner);
     return true;
   });
-  if (!batch.owners.empty()) {
-    scope_.spawn(write_batch(std::move(batch)));
+  if (batch != nullptr) {
+    start_batch(*batch, BatchMode::kLazy);
   }
 }
 
@@ -105,43 +156,113 @@ Task<> WriteBack::write_all(uint64_t sequence) {
   }
 }
 
-uint64_t WriteBack::get_burst_bytes() const {
-  return has_ring_pressure_ ? kBulkBurstBytes : kBurstBytes;
+size_t WriteBack::get_burst_request_count() const {
+  return has_ring_pressure_ ? kBulkBurstBytes / (kRequestUpdateCount * kBlockBytes) : 1;
 }
 
 uint64_t WriteBack::get_first_unwritten_sequence() const {
-  return std::min(ready_owners_.empty() ? kNoSequence : ready_owners_.front().first_ready_sequence,
-                  batch_sequences_.empty() ? kNoSequence : *batch_sequences_.begin());
+  uint64_t sequence =
+      ready_owners_.empty() ? kNoSequence : ready_owners_.front().first_ready_sequence;
+  for (const Batch& batch : active_batches_) {
+    sequence = std::min(sequence, batch.first_sequence);
+  }
+  return sequence;
 }
 
-void WriteBack::add_to_batch(Batch& batch, Owner& owner) {
+void WriteBack::add_to_batch(Batch*& batch, Owner& owner) {
+  batch = batch != nullptr ? batch : &batch_pool_.acquire();
   uint64_t last_sequence = 0;
-  for (auto& [address, update] : owner.ready_updates) {
+  for (HomeUpdate& update : owner.ready_updates) {
     last_sequence = std::max(last_sequence, update.sequence);
-    batch.cost += get_burst_cost(update.length);
-    batch.updates.push_back(std::move(update));
+    batch->updates.push_back(std::move(update));
   }
-  batch.owners.emplace_back(&owner, last_sequence);
+  batch->owners.emplace_back(&owner, last_sequence);
   owner.ready_updates.clear();
+  owner.ready_updates.shrink_to_fit();
   owner.unlink();
   owner.first_batch_sequence = std::exchange(owner.first_ready_sequence, kNoSequence);
-  batch_sequences_.insert(owner.first_batch_sequence);
+  batch->first_sequence = std::min(batch->first_sequence, owner.first_batch_sequence);
 }
 
-WriteBack::Batch WriteBack::collect_requested_batch() {
-  Batch batch;
-  auto next = ready_owners_.begin();
-  while (next != ready_owners_.end() && next->first_ready_sequence <= requested_sequence_ &&
-         batch.cost < get_burst_bytes()) {
-    Owner& owner = *next++;
-    if (!owner.is_in_batch()) {
-      add_to_batch(batch, owner);
+void WriteBack::start_batch(Batch& batch, BatchMode mode) {
+  std::ranges::sort(batch.updates, {}, [](const HomeUpdate& update) {
+    return std::tuple(update.sectors != 0, !update.is_data, update.address);
+  });
+  batch.mode = mode;
+  batch.next_index = std::ranges::count(batch.updates, 0, &HomeUpdate::sectors);
+  // A record with data has its inode too, so the batch does not complete within this call.
+  CHECK(batch.next_index < batch.updates.size());
+  active_batches_.push_back(batch);
+  continue_batch(batch);
+}
+
+void WriteBack::continue_batch(Batch& batch) {
+  if (batch.next_index == batch.updates.size()) {
+    complete_batch(batch);
+    return;
+  }
+  const auto has_next_update = [&batch, is_data = batch.updates[batch.next_index].is_data] {
+    return batch.next_index < batch.updates.size() &&
+           batch.updates[batch.next_index].is_data == is_data;
+  };
+  while (has_next_update() && batch.pending_request_count < get_burst_request_count()) {
+    Request& request = request_pool_.acquire();
+    while (has_next_update() && request.segments.size() < kRequestUpdateCount) {
+      request.add_update(batch.updates[batch.next_index++]);
+    }
+    request.write_back = this;
+    request.parent = &batch;
+    request.batch = {request.segments, request.data};
+    request.mode = batch.mode;
+    ++batch.pending_request_count;
+    device_.post_write(request);
+  }
+}
+
+void WriteBack::complete_batch(Batch& batch) {
+  for (const HomeUpdate& update : batch.updates) {
+    const auto dirty = dirty_addresses_.find(update.address);
+    if (dirty->second.sequence == update.sequence) {
+      dirty_addresses_.erase(dirty);
     }
   }
-  return batch;
+  for (const auto& [owner, last_sequence] : batch.owners) {
+    owner->first_batch_sequence = kNoSequence;
+    owner->batch_waiters.notify_all();
+    if (owner->appended_sequence == last_sequence) {
+      owners_.erase(owner->id);
+      owner_pool_.release(*owner);
+    }
+  }
+  clear_for_reuse(batch.updates);
+  clear_for_reuse(batch.owners);
+  batch.first_sequence = kNoSequence;
+  batch.unlink();
+  batch_pool_.release(batch);
+  if (&batch == background_batch_) {
+    background_batch_ = nullptr;
+    work_waiters_.notify_all();
+  }
+  completion_waiters_.notify_all();
 }
 
-// Includes owners of half the age, so that batches are large enough to merge adjacent writes.
+void WriteBack::start_requested_batch() {
+  const size_t max_update_count = get_burst_request_count() * kRequestUpdateCount;
+  auto next = ready_owners_.begin();
+  while (next != ready_owners_.end() && next->first_ready_sequence <= requested_sequence_ &&
+         (background_batch_ == nullptr || background_batch_->updates.size() < max_update_count)) {
+    Owner& owner = *next++;
+    if (!owner.is_in_batch()) {
+      add_to_batch(background_batch_, owner);
+    }
+  }
+  if (background_batch_ != nullptr) {
+    background_batch_count.add();
+    start_batch(*background_batch_, BatchMode::kVolatile);
+  }
+}
+
+// Includes owners of half the age, so that batches are large enough to share requests.
 void WriteBack::request_aged_owners() {
   const Instant cutoff = get_time() - kWriteBackDelay / 2;
   for (const Owner& owner : ready_owners_) {
@@ -152,53 +273,12 @@ void WriteBack::request_aged_owners() {
   }
 }
 
-Task<> WriteBack::write_batch(Batch batch) {
-  for (const bool is_data : {true, false}) {
-    std::vector<DiskWrite> writes;
-    for (const HomeUpdate& update : batch.updates) {
-      if (update.is_data == is_data) {
-        writes.push_back(update);
-      }
-    }
-    if (writes.empty()) {
-      continue;
-    }
-    (is_data ? home_block_count : home_page_count).add(writes.size());
-    const Status status =
-        co_await write_ranges(device_, std::move(writes), get_burst_bytes(), batch.is_lazy);
-    if (!status) {
-      spdlog::debug("home write failed: {}", status.error().to_string());
-      co_return;
-    }
-  }
-  complete_batch(batch);
-}
-
-void WriteBack::complete_batch(const Batch& batch) {
-  for (const HomeUpdate& update : batch.updates) {
-    const auto dirty = dirty_contents_.find(update.address);
-    if (dirty->second.sequence == update.sequence) {
-      dirty_contents_.erase(dirty);
-    }
-  }
-  for (const auto& [owner, last_sequence] : batch.owners) {
-    batch_sequences_.erase(batch_sequences_.find(owner->first_batch_sequence));
-    owner->first_batch_sequence = kNoSequence;
-    owner->batch_waiters.notify_all();
-    if (owner->appended_sequence == last_sequence) {
-      const uint64_t id = owner->id;
-      owners_.erase(id);
-    }
-  }
-  completion_waiters_.notify_all();
-}
-
 Task<> WriteBack::run_background_writes() {
   while (true) {
-    if (Batch batch = collect_requested_batch(); !batch.owners.empty()) {
-      background_batch_count.add();
-      co_await write_batch(std::move(batch));
-    } else if (ready_owners_.empty()) {
+    if (background_batch_ == nullptr) {
+      start_requested_batch();
+    }
+    if (background_batch_ != nullptr || ready_owners_.empty()) {
       co_await work_waiters_.wait();
     } else if (ready_owners_.front().first_ready_sequence <= requested_sequence_) {
       co_await completion_waiters_.wait();  // Every requested owner is in another batch.

@@ -28,6 +28,11 @@ std::vector<Bytes> make_requests(const Registration& registration) {
     requests.push_back(concatenate_structs(request));
     requests.back().resize(sizeof(request) + (request.has_payload() ? 2 * kSectorBytes : 0));
   }
+  requests.push_back(concatenate_structs(
+      nbd::Request{
+          .command = nbd::kWriteBatch, .offset = 2, .length = 2 * sizeof(WriteSegment) + 8},
+      WriteSegment{0, kSectorBytes, 0, 8}, WriteSegment{kBlockBytes, kBlockBytes, 4, 4, 0b101},
+      nbd::Big64(1)));
   for (const uint16_t command : {nbd::kFlush, nbd::kPing, nbd::kFence}) {
     requests.push_back(concatenate_structs(nbd::Request{.command = command}));
   }

@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 add_library(tandemfs_simulator STATIC ${sources})
-target_link_libraries(tandemfs_simulator PUBLIC tandemfs_net)
+target_link_libraries(tandemfs_simulator PUBLIC tandemfs_block)
 add_test_program(simulator tandemfs_simulator)

@@ -7,7 +7,6 @@ namespace {
 
 using BlockArray = std::array<uint8_t, kBlockBytes>;
 
-constexpr uint8_t kAllSectors = 0xff;
 constexpr double kSplitWriteProbability = 0.25;
 constexpr uint8_t kDiscardedByte = 0xdd;
 
@@ -75,11 +74,17 @@ Task<Result<Bytes>> SimulatedDisk::read(uint64_t offset, uint64_t length) {
 }
 
 Task<Status> SimulatedDisk::write(uint64_t offset, ByteSpan data, Durability durability) {
-  if (!is_valid_range(offset, data.size()) || data.size() > kMaxTransferBytes) {
-    co_return make_range_error(offset, data.size());
+  return write_sectors(offset, data, kAllSectors, durability);
+}
+
+// With kAllSectors, `block` may be any range.
+Task<Status> SimulatedDisk::write_sectors(uint64_t offset, ByteSpan block, SectorMask sectors,
+                                          Durability durability) {
+  if (!is_valid_range(offset, block.size()) || block.size() > kMaxTransferBytes) {
+    co_return make_range_error(offset, block.size());
   }
   ++statistics_.write_count;
-  statistics_.written_bytes += data.size();
+  statistics_.written_bytes += block.size();
   const uint64_t write_id = next_write_id_++;
   const SetMembership incomplete(incomplete_write_ids_, write_id);
   if (!co_await wait_for_latency() || are_writes_failing_) {
@@ -87,15 +92,21 @@ Task<Status> SimulatedDisk::write(uint64_t offset, ByteSpan data, Durability dur
   }
   Random& random = simulator_.get_random();
   uint64_t split = offset;
-  if (data.size() > kSectorBytes && random.draw_chance(kSplitWriteProbability)) {
-    split = std::max(offset, round_down(offset + random.draw_below(data.size()), kBlockBytes));
+  if (block.size() > kSectorBytes && random.draw_chance(kSplitWriteProbability)) {
+    split = std::max(offset, round_down(offset + random.draw_below(block.size()), kBlockBytes));
   }
-  apply_write(write_id, split, data.subspan(split - offset));
+  if (sectors == kAllSectors) {
+    apply_write(write_id, split, block.subspan(split - offset));
+  } else {
+    visit_sector_runs(sectors, [&](uint64_t offset_in_block, uint64_t length) {
+      apply_write(write_id, offset + offset_in_block, block.subspan(offset_in_block, length));
+    });
+  }
   if (split > offset) {
     if (!co_await wait_for_latency()) {
       co_return make_io_error();
     }
-    apply_write(write_id, offset, data.first(split - offset));
+    apply_write(write_id, offset, block.first(split - offset));
   }
   if (write_observer_) {
     write_observer_(offset);
@@ -105,7 +116,7 @@ Task<Status> SimulatedDisk::write(uint64_t offset, ByteSpan data, Durability dur
     co_return make_io_error();
   }
   if (durability != Durability::kVolatile) {
-    make_durable([&](uint64_t id) { return id == write_id; }, offset, data.size());
+    make_durable([&](uint64_t id) { return id == write_id; }, offset, block.size());
   }
   co_return {};
 }

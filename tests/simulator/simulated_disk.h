@@ -36,6 +36,8 @@ class SimulatedDisk final : public BlockDevice {
   uint64_t get_size() const override { return size_; }
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
+  Task<Status> write_sectors(uint64_t offset, ByteSpan block, SectorMask sectors,
+                             Durability durability) override;
   Task<Status> flush() override;
   Task<Status> discard(uint64_t offset, uint64_t length) override;
   Task<Status> extend(uint64_t size) override {
@@ -75,7 +77,6 @@ class SimulatedDisk final : public BlockDevice {
  private:
   // Null is a block of zeros.
   using Block = std::shared_ptr<const std::array<uint8_t, kBlockBytes>>;
-  using SectorMask = uint8_t;
 
   struct CachedWrite {
     uint64_t write_id;

@@ -4,7 +4,8 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
+#include <set>
 #include <thread>
 
 #include "base/counter.h"
@@ -13,19 +14,18 @@
 namespace tandemfs {
 namespace {
 
-Counter omitted_sector_counter("block.storage.unchanged_sectors");
 Counter full_cache_counter("block.storage.full_cache_waits");
 Counter image_write_counter("block.storage.image_writes");
 Counter image_byte_counter("block.storage.image_written_bytes");
 
-constexpr size_t kShardCount = 64;
+// A batch may lock all of them, and ThreadSanitizer supports 64 locks for a thread.
+constexpr size_t kShardCount = 60;
 // A CachePage, and its entries in the hash table and the write-back queue.
 constexpr uint64_t kIndexBytesPerPage = 96;
 constexpr size_t kBatchBlockCount = 256;
 constexpr uint64_t kBatchBytes = kBatchBlockCount * kBlockBytes;
 // A longer read is of a large file or a journal, and would only displace metadata.
 constexpr uint64_t kMaxCachedReadBytes = 128 * kKibibyte;
-constexpr SectorMask kAllSectors = 0xff;
 // Two threads rarely need the same block, so the second polls.
 constexpr std::chrono::microseconds kBusyPollInterval(100);
 
@@ -37,19 +37,55 @@ struct BlockPart {
   uint64_t length = 0;
 
   SectorMask get_sectors() const {
-    return ((1U << (length / kSectorBytes)) - 1) << (offset_in_block / kSectorBytes);
+    return get_sector_mask(offset_in_block, offset_in_block + length);
   }
 };
 
-// Calls `visit(offset_in_block, length)` for each run of sectors.
-template <typename Visitor>
-void visit_sector_runs(SectorMask sectors, const Visitor& visit) {
-  for (unsigned remaining = sectors; remaining != 0;) {
-    const int first = std::countr_zero(remaining);
-    const int count = std::countr_one(remaining >> first);
-    visit(first * kSectorBytes, count * kSectorBytes);
-    remaining &= ~0U << (first + count);
+// Returns the part of the range at `offset` that starts `done` bytes into it.
+BlockPart get_block_part(uint64_t offset, uint64_t length, uint64_t done) {
+  const uint64_t offset_in_block = (offset + done) % kBlockBytes;
+  return {.block_offset = offset + done - offset_in_block,
+          .offset_in_block = offset_in_block,
+          .offset_in_range = done,
+          .length = std::min(length - done, kBlockBytes - offset_in_block)};
+}
+
+size_t get_shard_index(uint64_t block_offset) {
+  return ((block_offset / kBlockBytes * 0x9e3779b97f4a7c15) >> 32) * kShardCount >> 32;
+}
+
+// A part of a batch, which gets `prefix` and then zeros.
+struct BatchPart : BlockPart {
+  ByteSpan prefix;
+  size_t shard_index = 0;
+  CachePage* page = nullptr;
+};
+
+using BatchParts = boost::container::small_vector<BatchPart, 16>;
+
+BatchParts split_batch(const WriteBatch& batch) {
+  BatchParts parts;
+  for (const WriteSegment& segment : batch.segments) {
+    batch.visit_ranges(segment, [&](uint64_t offset, uint64_t length, ByteSpan rest) {
+      for (uint64_t done = 0; done < length; done += parts.back().length) {
+        const BlockPart part = get_block_part(offset, length, done);
+        parts.push_back({part, rest.first(std::min(part.length, rest.size())),
+                         get_shard_index(part.block_offset)});
+        rest = rest.subspan(parts.back().prefix.size());
+      }
+    });
   }
+  return parts;
+}
+
+size_t count_blocks_in_shard(const BatchParts& parts, size_t shard_index) {
+  std::set<uint64_t> block_offsets;
+  for (const BatchPart& part : parts) {
+    if (part.shard_index == shard_index) {
+      block_offsets.insert(part.block_offset);
+    }
+  }
+  return block_offsets.size();
 }
 
 void copy_sectors(SectorMask sectors, const AlignedBlock& source, AlignedBlock& target) {
@@ -58,35 +94,12 @@ void copy_sectors(SectorMask sectors, const AlignedBlock& source, AlignedBlock& 
   });
 }
 
-void store_part(CachePage& page, const BlockPart& part, ByteSpan data) {
-  std::memcpy(&(*page.data)[part.offset_in_block], &data[part.offset_in_range], part.length);
+// `part` gets `prefix` and then zeros.
+void store_part(CachePage& page, const BlockPart& part, ByteSpan prefix) {
+  uint8_t* const output = &(*page.data)[part.offset_in_block];
+  std::fill(std::ranges::copy(prefix, output).out, output + part.length, 0);
   page.valid_sectors |= part.get_sectors();
   page.dirty_sectors |= part.get_sectors();
-}
-
-// A directory page is rewritten whole for each change, and a journal record is sent again to make
-// it durable. The sectors whose content the log already has are omitted.
-bool log_changed_sectors(LogWriter& log, const CachePage& page, const BlockPart& part,
-                         ByteSpan data) {
-  const ByteSpan content = data.subspan(part.offset_in_range, part.length);
-  SectorMask changed_sectors = part.get_sectors();
-  for (uint64_t index = 0; index < part.length; index += kSectorBytes) {
-    const uint64_t offset = part.offset_in_block + index;
-    const SectorMask sector = 1U << (offset / kSectorBytes);
-    if ((page.logged_sectors & sector) != 0 &&
-        std::memcmp(&content[index], &(*page.data)[offset], kSectorBytes) == 0) {
-      changed_sectors &= ~sector;
-    }
-  }
-  if (changed_sectors != part.get_sectors()) {
-    omitted_sector_counter.add(part.length / kSectorBytes - std::popcount(changed_sectors));
-  }
-  boost::container::static_vector<LogWriter::Record, kBlockBytes / kSectorBytes> records;
-  visit_sector_runs(changed_sectors, [&](uint64_t offset, uint64_t length) {
-    records.push_back(
-        {part.block_offset + offset, content.subspan(offset - part.offset_in_block, length)});
-  });
-  return records.empty() || log.try_append({records.data(), records.size()});
 }
 
 // Extends the last write if the range continues it, on the disk and in memory.
@@ -128,20 +141,36 @@ BlockCache::BlockCache(File& image, std::span<AlignedBlock> memory)
 
 BlockCache::~BlockCache() { munmap(memory_.data(), memory_.size_bytes()); }
 
+// Locks the shards that `mask` has a bit for.
+class BlockCache::ShardLocks {
+ public:
+  ShardLocks(BlockCache& cache, uint64_t mask) : cache_(cache), mask_(mask) {
+    for (; mask != 0; mask &= mask - 1) {
+      cache_.shards_[std::countr_zero(mask)]->mutex.lock();
+    }
+  }
+  ShardLocks(const ShardLocks&) = delete;
+  ShardLocks& operator=(const ShardLocks&) = delete;
+  ~ShardLocks() {
+    for (; mask_ != 0; mask_ &= mask_ - 1) {
+      cache_.shards_[std::countr_zero(mask_)]->mutex.unlock();
+    }
+  }
+
+ private:
+  BlockCache& cache_;
+  uint64_t mask_;
+};
+
 BlockCache::Shard& BlockCache::get_shard(uint64_t block_offset) {
-  constexpr int kShift = 64 - std::countr_zero(kShardCount);
-  return *shards_[(block_offset / kBlockBytes * 0x9e3779b97f4a7c15) >> kShift];
+  return *shards_[get_shard_index(block_offset)];
 }
 
 template <typename Visitor>
 uint64_t BlockCache::visit_blocks(uint64_t offset, uint64_t length, const Visitor& visit) {
   uint64_t done = 0;
   while (done < length) {
-    const uint64_t offset_in_block = (offset + done) % kBlockBytes;
-    const BlockPart part{.block_offset = offset + done - offset_in_block,
-                         .offset_in_block = offset_in_block,
-                         .offset_in_range = done,
-                         .length = std::min(length - done, kBlockBytes - offset_in_block)};
+    const BlockPart part = get_block_part(offset, length, done);
     Shard& shard = get_shard(part.block_offset);
     const std::lock_guard lock(shard.mutex);
     if (!visit(shard, part)) {
@@ -216,16 +245,51 @@ CachePage* BlockCache::get_writable_page(Shard& shard, uint64_t block_offset) {
 size_t BlockCache::write_some(uint64_t offset, ByteSpan data, LogWriter* log) {
   return visit_blocks(offset, data.size(), [&](Shard& shard, const BlockPart& part) {
     CachePage* const page = get_writable_page(shard, part.block_offset);
-    if (page == nullptr || (log != nullptr && !log_changed_sectors(*log, *page, part, data))) {
+    const LogWriter::Record record{offset + part.offset_in_range,
+                                   data.subspan(part.offset_in_range, part.length)};
+    if (page == nullptr || (log != nullptr && !log->try_append({&record, 1}))) {
       return false;
     }
-    const bool is_rewrite = (page->valid_sectors & part.get_sectors()) == kAllSectors;
-    store_part(*page, part, data);
-    page->logged_sectors = log != nullptr ? page->logged_sectors | part.get_sectors() : 0;
+    const bool is_rewrite = page->valid_sectors == kAllSectors && part.length == kBlockBytes;
+    store_part(*page, part, record.data);
     queue_page(shard, *page);
     shard.touch_page(*page, is_rewrite);
     return true;
   });
+}
+
+Result<bool> BlockCache::try_write_batch(const WriteBatch& batch, LogWriter* log) {
+  BatchParts parts = split_batch(batch);
+  uint64_t shard_mask = 0;
+  for (const BatchPart& part : parts) {
+    shard_mask |= uint64_t{1} << part.shard_index;
+  }
+  const ShardLocks locks(*this, shard_mask);
+  const auto missing = std::ranges::find_if(parts, [&](BatchPart& part) {
+    Shard& shard = *shards_[part.shard_index];
+    part.page = get_writable_page(shard, part.block_offset);
+    if (part.page != nullptr) {
+      shard.unlink_page(*part.page);
+    }
+    return part.page == nullptr;
+  });
+  const bool is_accepted =
+      missing == parts.end() && (log == nullptr || log->try_append_batch(batch));
+  for (const BatchPart& part : std::ranges::subrange(parts.begin(), missing)) {
+    Shard& shard = *shards_[part.shard_index];
+    // Journals fill a block in several writes, which are no reuse.
+    const bool is_rewrite = (part.page->valid_sectors & part.get_sectors()) != 0;
+    if (is_accepted) {
+      store_part(*part.page, part, part.prefix);
+      queue_page(shard, *part.page);
+    }
+    shard.touch_page(*part.page, is_rewrite);
+  }
+  if (missing != parts.end() && count_blocks_in_shard(parts, missing->shard_index) >
+                                    shards_[missing->shard_index]->get_capacity()) {
+    return make_error(EINVAL, "the batch has more blocks than a shard of the cache");
+  }
+  return is_accepted;
 }
 
 bool BlockCache::try_log_block(uint64_t block_offset, LogWriter& log) {
@@ -250,8 +314,7 @@ Result<size_t> BlockCache::write_through_some(uint64_t offset, ByteSpan data) {
     if (page == nullptr) {
       return false;
     }
-    store_part(*page, part, data);
-    page->logged_sectors &= ~part.get_sectors();
+    store_part(*page, part, data.subspan(part.offset_in_range, part.length));
     shard.touch_page(*page);
     block_offsets.push_back(part.block_offset);
     return true;
@@ -300,7 +363,7 @@ Status BlockCache::write_back(std::span<const uint64_t> block_offsets,
         block_offsets.subspan(index, std::min(kBatchBlockCount, block_offsets.size() - index));
     for (std::vector pending_offsets(batch.begin(), batch.end()); true;) {
       if (Status result =
-              write_batch(std::exchange(pending_offsets, {}), pending_offsets, failed_offsets);
+              write_blocks(std::exchange(pending_offsets, {}), pending_offsets, failed_offsets);
           !result) {
         status = std::move(result);
       }
@@ -313,9 +376,9 @@ Status BlockCache::write_back(std::span<const uint64_t> block_offsets,
   return status;
 }
 
-Status BlockCache::write_batch(std::span<const uint64_t> block_offsets,
-                               std::vector<uint64_t>& busy_offsets,
-                               std::vector<uint64_t>* failed_offsets) {
+Status BlockCache::write_blocks(std::span<const uint64_t> block_offsets,
+                                std::vector<uint64_t>& busy_offsets,
+                                std::vector<uint64_t>* failed_offsets) {
   AlignedBuffer buffer(block_offsets.size() * kBlockBytes);
   std::vector<CachePage*> pages;
   std::vector<RangeWrite> writes;
@@ -375,7 +438,6 @@ void BlockCache::invalidate_range(uint64_t offset, uint64_t length) {
     }
     page->valid_sectors &= ~part.get_sectors();
     page->dirty_sectors &= page->valid_sectors;
-    page->logged_sectors &= page->valid_sectors;
     page->is_queued &= !page->is_clean();
     if (page->valid_sectors == 0) {
       shard.remove_page(*page);

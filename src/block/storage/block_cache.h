@@ -7,6 +7,7 @@
 // - A valid sector has its latest content in the cache, and any other sector on the disk.
 // - A block's shard is locked for each copy from or to it, together with the append to the log. So
 //   readers see it whole, and the log and the cache agree on the order of its writes.
+// - Only a batch locks several shards, in ascending order.
 // - No lock is held during disk I/O. A read pins its offsets, so that whatever is written meanwhile
 //   is still cached when it merges. At most one write of a block is in flight, from a copy.
 
@@ -29,9 +30,12 @@ class BlockCache {
 
   // Returns false if the caller must use `read`.
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
-  // Writes a prefix of `data`, appends what that changes to `log` unless it is null, and queues its
+  // Writes a prefix of `data`, appends that to `log` unless it is null, and queues its
   // blocks for write-back. Returns its length, which is short if the cache or the log is full.
   size_t write_some(uint64_t offset, ByteSpan data, LogWriter* log);
+  // The same for all of `batch` at once. Returns false, and writes nothing, if the cache or the log
+  // is full. Fails with EINVAL if the batch can never fit in the cache.
+  Result<bool> try_write_batch(const WriteBatch& batch, LogWriter* log);
   // Appends the cached sectors of a block to `log`, even to its reserve. Returns false if it is
   // full.
   bool try_log_block(uint64_t block_offset, LogWriter& log);
@@ -67,6 +71,8 @@ class BlockCache {
 
   BlockCache(File& image, std::span<AlignedBlock> memory);
 
+  class ShardLocks;
+
   Shard& get_shard(uint64_t block_offset);
   // Calls `visit(shard, part)` for each part of a range within one block, with the shard locked,
   // until it returns false. Returns the length of the parts that it accepted.
@@ -76,8 +82,8 @@ class BlockCache {
   void queue_page(Shard& shard, CachePage& page);
   Status read_batch(uint64_t offset, std::span<uint8_t> output, bool should_cache);
   // Adds the blocks that another thread is writing to `busy_offsets`.
-  Status write_batch(std::span<const uint64_t> block_offsets, std::vector<uint64_t>& busy_offsets,
-                     std::vector<uint64_t>* failed_offsets);
+  Status write_blocks(std::span<const uint64_t> block_offsets, std::vector<uint64_t>& busy_offsets,
+                      std::vector<uint64_t>* failed_offsets);
 
   File& image_;
   const std::span<AlignedBlock> memory_;

@@ -10,16 +10,12 @@
 
 namespace tandemfs {
 
-// One bit for each sector of a block.
-using SectorMask = uint8_t;
-
 struct CachePage : boost::intrusive::list_base_hook<> {
   uint64_t offset = 0;
   AlignedBlock* data = nullptr;
   SectorMask valid_sectors = 0;
   SectorMask dirty_sectors = 0;
-  SectorMask logged_sectors = 0;  // Whose present content has been appended to the intent log.
-  bool is_queued = false;         // For write-back, since it became dirty.
+  bool is_queued = false;  // For write-back, since it became dirty.
   bool is_being_written = false;
   bool is_reused = false;
 
@@ -37,6 +33,9 @@ class CacheShard {
   // Call it after each use or change of a page. A clean one becomes the last to be evicted.
   void touch_page(CachePage& page, bool is_reuse = false);
   void remove_page(CachePage& page);
+  // Keeps the page from being evicted until the next touch_page.
+  void unlink_page(CachePage& page);
+  size_t get_capacity() const { return memory_.size(); }
 
   // The page of a pinned offset, present or future, is not evicted.
   void pin_offset(uint64_t offset) { ++pin_counts_[offset]; }
@@ -49,7 +48,6 @@ class CacheShard {
   using PageList = boost::intrusive::list<CachePage>;
 
   PageList& get_clean_list(bool is_reused) { return is_reused ? reused_pages_ : new_pages_; }
-  void unlink_page(CachePage& page);
   bool evict_page(PageList& list);
 
   const std::span<AlignedBlock> memory_;

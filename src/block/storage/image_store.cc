@@ -91,12 +91,28 @@ Result<size_t> ImageStore::write_some(uint64_t offset, ByteSpan data) {
   if (length == 0) {
     TRY(get_checkpoint_status());
   }
+  schedule_commit();
+  return length;
+}
+
+Result<bool> ImageStore::try_write_batch(const WriteBatch& batch) {
+  for (const WriteSegment& segment : batch.segments) {
+    TRY(check_writable(segment.offset, segment.length));
+  }
+  const bool is_written = TRY(cache_->try_write_batch(batch, log_.get()));
+  if (!is_written) {
+    TRY(get_checkpoint_status());
+  }
+  schedule_commit();
+  return is_written;
+}
+
+void ImageStore::schedule_commit() {
   if (log_ && log_->get_buffered_bytes() >= kEagerCommitBytes) {
     committer_.request_commit();
   } else {
     committer_.request_delayed_commit();
   }
-  return length;
 }
 
 Status ImageStore::wait_for_space() {

@@ -37,6 +37,8 @@ class ImageStore {
   // Writes a prefix of `data`, requests a delayed commit, and returns the prefix's length. If that
   // is not all, continue after a commit or a checkpoint has made room.
   Result<size_t> write_some(uint64_t offset, ByteSpan data);
+  // The same for all of `batch` or, if it returns false, nothing.
+  Result<bool> try_write_batch(const WriteBatch& batch);
 
   // The remaining functions wait for the disk.
 
@@ -58,6 +60,7 @@ class ImageStore {
   // area.
   Status check_writable(uint64_t offset, uint64_t length) const;
   Status get_checkpoint_status() const;
+  void schedule_commit();
   Status wait_for_space();
   // For a range whose content is in the image.
   Status revoke_records(uint64_t offset, uint64_t length);

@@ -113,6 +113,10 @@ inline constexpr uint64_t kRevocationFlag = uint64_t{1} << 63;
 // of an image that holds the writes which have bypassed the log so far.
 inline constexpr uint64_t kSyncCountFlag = uint64_t{1} << 62;
 
+// In LogRecordHeader::length: the data is an encoded WriteBatch of `image_offset` segments. It is
+// padded to a multiple of sizeof(LogRecordHeader).
+inline constexpr uint64_t kBatchFlag = uint64_t{1} << 61;
+
 struct LogRecordHeader {
   uint64_t image_offset = 0;
   uint64_t length = 0;

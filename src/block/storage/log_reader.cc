@@ -152,6 +152,23 @@ Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& im
   return std::ranges::count(header.run_ids, compute_checksum(sector, 0)) > 0;
 }
 
+// Visits each range of `batch` as a record at `position`.
+Status visit_batch(const WriteBatch& batch, uint64_t position, const LogReader::RawVisitor& visit) {
+  Status status;
+  Bytes padded;
+  for (const WriteSegment& segment : batch.segments) {
+    batch.visit_ranges(segment, [&](uint64_t offset, uint64_t length, ByteSpan data) {
+      if (data.size() < length) {
+        padded.assign(data.begin(), data.end());
+        padded.resize(length);
+        data = padded;
+      }
+      status = status ? visit({offset, length}, data, position) : status;
+    });
+  }
+  return status;
+}
+
 bool has_valid_checksum(const LogHeader& header) {
   return header.magic == kLogMagic && header.checksum == compute_header_checksum(header);
 }
@@ -371,6 +388,16 @@ Status LogReader::visit_group(uint64_t position, ByteSpan group, const ImageStam
       if (stamp.sync_count < record->image_offset) {
         return make_mismatch_error(*log_, *image_);
       }
+      continue;
+    }
+    if (const uint64_t length = record->length ^ kBatchFlag; length <= kMaxLogGroupBytes) {
+      const auto bytes = reader.read_bytes(round_up(length, sizeof(LogRecordHeader)));
+      const Result<WriteBatch> batch = WriteBatch::decode(
+          bytes ? bytes->first(length) : ByteSpan(), record->image_offset, header_.image_bytes);
+      if (!batch) {
+        return make_corruption_error(position);
+      }
+      TRY(visit_batch(*batch, position + (bytes->data() - group.data()), visit));
       continue;
     }
     const bool is_revocation = (record->length & kRevocationFlag) != 0;

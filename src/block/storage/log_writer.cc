@@ -88,29 +88,51 @@ Status LogWriter::change_run_id(uint64_t run_id) {
   return write_header();
 }
 
+uint8_t* LogWriter::extend_open_group(uint64_t record_bytes, bool may_use_reserve) {
+  const uint64_t group_bytes = open_bytes_ + record_bytes;
+  if (group_bytes > kMaxLogGroupBytes) {
+    full_buffer_counter.add();
+    return nullptr;
+  }
+  if (open_position_ + group_bytes + (may_use_reserve ? 0 : kLogReserveBytes) >
+      tail_position_ + get_ring_bytes()) {
+    full_log_counter.add();
+    return nullptr;
+  }
+  open_bytes_.store(group_bytes, std::memory_order_relaxed);
+  return open_buffer_->data() + group_bytes - record_bytes;
+}
+
 bool LogWriter::try_append(std::span<const Record> records, bool may_use_reserve) {
   uint64_t record_bytes = 0;
   for (const Record& record : records) {
     record_bytes += sizeof(LogRecordHeader) + record.data.size();
   }
   const std::lock_guard lock(buffer_mutex_);
-  const uint64_t group_bytes = open_bytes_ + record_bytes;
-  if (group_bytes > kMaxLogGroupBytes) {
-    full_buffer_counter.add();
+  uint8_t* output = extend_open_group(record_bytes, may_use_reserve);
+  if (output == nullptr) {
     return false;
   }
-  if (open_position_ + group_bytes + (may_use_reserve ? 0 : kLogReserveBytes) >
-      tail_position_ + get_ring_bytes()) {
-    full_log_counter.add();
-    return false;
-  }
-  uint8_t* output = open_buffer_->data() + open_bytes_;
   for (const Record& record : records) {
     const uint64_t length = record.data.empty() ? record.flagged_length : record.data.size();
     output = copy_bytes(get_struct_bytes(LogRecordHeader{record.image_offset, length}), output);
     output = copy_bytes(record.data, output);
   }
-  open_bytes_.store(group_bytes, std::memory_order_relaxed);
+  return true;
+}
+
+bool LogWriter::try_append_batch(const WriteBatch& batch) {
+  const LogRecordHeader header{batch.segments.size(), batch.get_encoded_bytes() | kBatchFlag};
+  const uint64_t record_bytes =
+      sizeof(header) + round_up(batch.get_encoded_bytes(), sizeof(header));
+  const std::lock_guard lock(buffer_mutex_);
+  uint8_t* const record = extend_open_group(record_bytes, /*may_use_reserve=*/false);
+  if (record == nullptr) {
+    return false;
+  }
+  uint8_t* output = copy_bytes(get_struct_bytes(header), record);
+  output = copy_bytes(batch.get_segment_bytes(), output);
+  std::fill(copy_bytes(batch.data, output), record + record_bytes, 0);
   return true;
 }
 

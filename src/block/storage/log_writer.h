@@ -33,6 +33,7 @@ class LogWriter {
   // Buffers all of `records`, or none and returns false if the next group or the ring is full.
   // Only with `may_use_reserve` can they take the last kLogReserveBytes of the ring.
   bool try_append(std::span<const Record> records, bool may_use_reserve = false);
+  bool try_append_batch(const WriteBatch& batch);
 
   // Makes the appended records durable, with one flush if the log has parity slots.
   Status commit();
@@ -68,6 +69,9 @@ class LogWriter {
         pads_first_lap_(pads_first_lap),
         header_(header) {}
 
+  // Returns the position of `record_bytes` more bytes in open_buffer_, or null if the group or the
+  // ring is full. Requires buffer_mutex_.
+  uint8_t* extend_open_group(uint64_t record_bytes, bool may_use_reserve);
   // Returns the length to write for the group in committing_buffer_, which it may pad with zeros.
   uint64_t pad_in_first_lap(uint64_t position, uint64_t group_bytes);
   // These add to pending_writes_.

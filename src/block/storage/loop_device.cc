@@ -83,6 +83,10 @@ Task<Status> LoopDevice::write(uint64_t offset, ByteSpan data, Durability durabi
 
 Task<Status> LoopDevice::write_durably_by(uint64_t offset, ByteSpan data, Instant due_time) {
   CO_TRY(co_await write_buffered(offset, data));
+  co_return co_await commit_by(due_time);
+}
+
+Task<Status> LoopDevice::commit_by(Instant due_time) {
   const uint64_t commit_number = request_commit();
   if (get_time() < due_time) {
     co_await sleep_until(due_time);
@@ -94,11 +98,21 @@ Task<Status> LoopDevice::write_durably_by(uint64_t offset, ByteSpan data, Instan
   co_return co_await wait_for_commit(commit_number);
 }
 
-// The commit is requested only after both writes, so that it cannot start between them.
-Task<Status> LoopDevice::write_mirrored(uint64_t offset, uint64_t mirror_offset, ByteSpan data,
-                                        Instant due_time) {
-  CO_TRY(co_await write_buffered(mirror_offset, data));
-  co_return co_await write_durably_by(offset, data, due_time);
+Task<Status> LoopDevice::write_batch(WriteBatch batch, BatchMode mode, Instant due_time) {
+  if (served_ticket_count_ != issued_ticket_count_ || !CO_TRY(store_.try_write_batch(batch))) {
+    CO_TRY(co_await run_in_turn(write_batch_when_space_allows(batch)));
+  }
+  co_return mode == BatchMode::kDurable ? co_await commit_by(due_time) : Status();
+}
+
+Task<Status> LoopDevice::write_batch_when_space_allows(WriteBatch batch) {
+  for (bool is_first_try = true; !CO_TRY(store_.try_write_batch(batch)); is_first_try = false) {
+    if (!is_first_try) {
+      co_await sleep_for(kSpacePollInterval);
+    }
+    CO_TRY(co_await flush());
+  }
+  co_return Status();
 }
 
 Task<Status> LoopDevice::write_buffered(uint64_t offset, ByteSpan data) {
@@ -109,11 +123,15 @@ Task<Status> LoopDevice::write_buffered(uint64_t offset, ByteSpan data) {
   if (done == data.size()) {
     co_return Status();
   }
+  co_return co_await run_in_turn(write_as_space_allows(offset + done, data.subspan(done)));
+}
+
+Task<Status> LoopDevice::run_in_turn(Task<Status> write) {
   // Only the server's stop cancels a write, so every ticket is served.
   for (const uint64_t ticket = issued_ticket_count_++; ticket != served_ticket_count_;) {
     co_await ticket_waiters_.wait();
   }
-  const Status status = co_await write_as_space_allows(offset + done, data.subspan(done));
+  const Status status = co_await write;
   ++served_ticket_count_;
   ticket_waiters_.notify_all();
   co_return status;

@@ -20,8 +20,7 @@ class LoopDevice final : public BlockDevice {
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
   Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant due_time) override;
-  Task<Status> write_mirrored(uint64_t offset, uint64_t mirror_offset, ByteSpan data,
-                              Instant due_time) override;
+  Task<Status> write_batch(WriteBatch batch, BatchMode mode, Instant due_time) override;
   Task<Status> flush() override;
   Task<Status> discard(uint64_t offset, uint64_t length) override;
   Task<Status> allocate_range(uint64_t offset, uint64_t length) override;
@@ -44,6 +43,11 @@ class LoopDevice final : public BlockDevice {
   Task<Status> write_streamed(uint64_t offset, ByteSpan data);
   Task<Status> write_buffered(uint64_t offset, ByteSpan data);
   Task<Status> write_as_space_allows(uint64_t offset, ByteSpan data);
+  Task<Status> write_batch_when_space_allows(WriteBatch batch);
+  // Starts `write` after the earlier ones that have found no space.
+  Task<Status> run_in_turn(Task<Status> write);
+  // Requests a commit, and waits for it and possibly until `due_time`.
+  Task<Status> commit_by(Instant due_time);
   uint64_t request_commit();
   Task<Status> wait_for_commit(uint64_t commit_number);
 

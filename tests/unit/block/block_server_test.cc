@@ -141,10 +141,14 @@ TEST_F(BlockServerTest, PlainWriteCannotSplitACompareAndWrite) {
 TEST_F(BlockServerTest, LazyWriteIsAnsweredWithADurableOneOrElseAtOnce) {
   restart_server({.flush_latency = 100ms});
   const auto client = connect_writer(0);
-  const auto alone = start(client->write_lazily(0, ones));
+  const std::array segments = {WriteSegment{0, kSectorBytes, 0, kSectorBytes}};
+  const auto write_lazily = [&](ByteSpan data) {
+    return client->write_batch({segments, data}, BatchMode::kLazy, Instant::min());
+  };
+  const auto alone = start(write_lazily(ones));
   simulator.run_for(50ms);
   EXPECT_TRUE(alone->has_value());
-  const std::array shared = {start(client->write_lazily(0, twos)),
+  const std::array shared = {start(write_lazily(twos)),
                              start(client->write(kBlockBytes, ones, Durability::kDurable))};
   simulator.run_for(99ms);
   EXPECT_EQ(disk.read_immediately(0, kSectorBytes), twos);
@@ -241,52 +245,99 @@ TEST_F(BlockServerTest, MalformedRequestClosesOnlyItsConnection) {
   EXPECT_TRUE(run(client->write(0, ones, Durability::kDurable)));
 }
 
-TEST_F(BlockServerTest, TrailingZeroSectorsAreWrittenButNotSent) {
+TEST_F(BlockServerTest, BatchIsOneRequestAndAllSegmentsSurvivePowerLoss) {
   const auto client = connect_writer(0);
-  for (const size_t nonzero_bytes : {0, 1, 512, 513, 3584, 3585, 4096}) {
-    ASSERT_TRUE(run(client->write(0, Bytes(kBlockBytes, 1), Durability::kVolatile)));
-    Bytes page(nonzero_bytes, 2);
-    page.resize(kBlockBytes);
-    const uint64_t count = get_counter("block.client.omitted_zero_bytes");
-    ASSERT_TRUE(run(client->write(0, page, Durability::kVolatile)));
-    EXPECT_EQ(disk.read_immediately(0, kBlockBytes), page);
-    EXPECT_EQ(get_counter("block.client.omitted_zero_bytes") - count,
-              (kBlockBytes - nonzero_bytes) / kSectorBytes * kSectorBytes);
-  }
-}
-
-TEST_F(BlockServerTest, MirroredWriteIsOneRequestAndBothCopiesSurvivePowerLoss) {
-  const auto client = connect_writer(0);
-  Bytes page(kSectorBytes, 2);
-  page.resize(kBlockBytes);
-  disk.write_immediately(0, Bytes(2 * kBlockBytes, 1));
+  disk.write_immediately(0, Bytes(5 * kBlockBytes, 1));
+  Bytes data(700, 2);
+  std::fill_n(data.begin(), 100, 3);
+  const std::array segments = {WriteSegment{2 * kBlockBytes, kBlockBytes, 0, 700},
+                               WriteSegment{0, kBlockBytes, 0, 700},
+                               WriteSegment{4 * kBlockBytes, kBlockBytes, 100, 600, 0b10000101}};
   const uint64_t request_count = get_counter("block.client.requests");
-  ASSERT_TRUE(run(client->write_mirrored(kBlockBytes, 0, page, Instant::min())));
+  const uint64_t byte_count = get_counter("block.server.written_bytes");
+  ASSERT_TRUE(run(client->write_batch({segments, data}, BatchMode::kDurable, Instant::min())));
   EXPECT_EQ(get_counter("block.client.requests"), request_count + 1);
+  EXPECT_EQ(get_counter("block.server.written_bytes"), byte_count + sizeof(segments) + 700);
   disk.lose_power(PowerLossMode::kDropAll);
-  EXPECT_EQ(disk.read_immediately(0, kBlockBytes), page);
-  EXPECT_EQ(disk.read_immediately(kBlockBytes, kBlockBytes), page);
+  data.resize(kBlockBytes);
+  EXPECT_EQ(disk.read_immediately(0, kBlockBytes), data);
+  EXPECT_EQ(disk.read_immediately(2 * kBlockBytes, kBlockBytes), data);
+  Bytes expected(kBlockBytes, 1);
+  std::fill_n(expected.data(), kSectorBytes, 2);
+  std::fill_n(&expected[2 * kSectorBytes], kSectorBytes, 0);
+  std::fill_n(&expected[2 * kSectorBytes], 600 - kSectorBytes, 2);
+  std::fill_n(&expected[7 * kSectorBytes], kSectorBytes, 0);
+  EXPECT_EQ(disk.read_immediately(4 * kBlockBytes, kBlockBytes), expected);
 }
 
-TEST_F(BlockServerTest, InvalidOrFencedMirroredWriteChangesNothing) {
-  const Bytes page(kBlockBytes, 2);
+TEST_F(BlockServerTest, InvalidOrFencedBatchChangesNothing) {
+  const WriteSegment valid{0, kBlockBytes, 0, kSectorBytes};
+  const auto write_pair = [&](BlockClient& client, const WriteSegment& segment) {
+    const std::array segments = {valid, segment};
+    const Bytes data(2 * kSectorBytes, 2);
+    return run(client.write_batch({segments, data}, BatchMode::kDurable, Instant::min()));
+  };
   const uint64_t write_count = disk.get_statistics().write_count;
-  for (const uint64_t mirror_offset :
-       {uint64_t{0}, kSectorBytes, kBlockBytes + 1, disk.get_size(), UINT64_MAX - 511}) {
-    EXPECT_FALSE(run(connect_writer(0)->write_mirrored(0, mirror_offset, page, Instant::min())));
+  for (const WriteSegment& segment : std::initializer_list<WriteSegment>{
+           {kBlockBytes + 1, kSectorBytes},
+           {kBlockBytes, 0},
+           {kBlockBytes, 100},
+           {kDiskBytes, kSectorBytes},
+           {UINT64_MAX - 511, 2 * kSectorBytes},
+           {kBlockBytes, WriteBatch::kMaxTotalLength},
+           {kBlockBytes, kSectorBytes, 0, kSectorBytes + 1},
+           {kBlockBytes, kSectorBytes, UINT32_MAX, 2},
+           {kBlockBytes, kBlockBytes, 0, 0, /*sectors=*/0},
+           {kBlockBytes, kBlockBytes, 0, kSectorBytes + 1, /*sectors=*/2},
+           {kBlockBytes, kSectorBytes, 0, 0, /*sectors=*/1},
+           {kBlockBytes + kSectorBytes, kBlockBytes, 0, 0, /*sectors=*/1}}) {
+    EXPECT_FALSE(write_pair(*connect_writer(0), segment));
   }
   const auto fenced_client = connect_writer(0);
   const auto successor = connect_writer(0);
-  EXPECT_FALSE(run(fenced_client->write_mirrored(0, kBlockBytes, page, Instant::min())));
+  EXPECT_FALSE(write_pair(*fenced_client, {kBlockBytes, kSectorBytes}));
+  EXPECT_FALSE(write_pair(*connect_reader(), {kBlockBytes, kSectorBytes}));
   EXPECT_EQ(disk.get_statistics().write_count, write_count);
+  EXPECT_TRUE(write_pair(*successor, {kBlockBytes, kSectorBytes}));
 }
 
-TEST_F(BlockServerTest, PaddedWriteWithAnExcessivePayloadClosesItsConnection) {
-  const auto stream = connect_for_requests();
-  stream->send(get_struct_bytes(
-      nbd::Request{.flags = nbd::kRequestPadded, .command = nbd::kWrite, .length = kSectorBytes}));
-  stream->send(get_struct_bytes(nbd::Big32(kSectorBytes + 1)));
-  EXPECT_TRUE(is_closed_by_server(*stream));
+struct CountedWrite final : PostedWrite {
+  void handle_completion(const Status& status) override {
+    error_codes.push_back(get_error_code(status));
+  }
+
+  std::vector<int> error_codes;
+};
+
+Task<> post_writes(BlockDevice& device, std::span<CountedWrite> writes) {
+  for (CountedWrite& write : writes) {
+    device.post_write(write);
+  }
+  co_return;
+}
+
+TEST_F(BlockServerTest, PostedWritesBeyondTheWindowCompleteOnceEach) {
+  const auto client = connect_writer(0);
+  const std::array segments = {WriteSegment{0, kSectorBytes, 0, kSectorBytes}};
+  std::vector<CountedWrite> writes(nbd::kMaxRequestsInFlight + 10);
+  for (CountedWrite& write : writes) {
+    write.batch = {segments, ones};
+  }
+  {
+    CountedWrite cancelled;
+    cancelled.batch = {segments, twos};
+    run(post_writes(*client, {&cancelled, 1}));
+  }
+  simulator.run_for(100ms);
+  run(post_writes(*client, writes));
+  simulator.run_for(100ms);
+  EXPECT_EQ(disk.read_immediately(0, kSectorBytes), ones);
+  server_process->pause();
+  run(post_writes(*client, writes));
+  simulator.run_for(2 * kTimeout);
+  for (const CountedWrite& write : writes) {
+    ASSERT_EQ(write.error_codes, (std::vector{0, ENOTCONN}));
+  }
 }
 
 TEST_F(BlockServerTest, OptionsRequireTls) {

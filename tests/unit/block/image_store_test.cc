@@ -127,7 +127,7 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
   }
 
   // Rewrites a range with a new version of about half of its sectors. Whole blocks are written
-  // to few addresses, so that their unchanged sectors are omitted from the log.
+  // to few addresses.
   void write_random_range(Random& random) {
     const bool is_block = random.draw_chance(0.7);
     const uint64_t count = is_block ? 8 : random.draw_between(1, 400);
@@ -144,6 +144,27 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
     require_value(is_streamed ? store->write_streamed(offset, data) : write(offset, data));
   }
 
+  // Gives random sectors of a few blocks a new version, in one batch.
+  void write_random_batch(Random& random) {
+    std::vector<WriteSegment> segments;
+    Bytes data;
+    for (uint64_t block = random.draw_below(64); block < 64; block += random.draw_between(1, 64)) {
+      const uint64_t first = kFirstSector + block * 31 * 8;
+      const auto sectors = static_cast<SectorMask>(random.draw_between(1, kAllSectors));
+      const size_t data_offset = data.size();
+      for (uint64_t index = first; index < first + 8; ++index) {
+        if ((sectors >> (index - first) & 1) != 0) {
+          append_bytes(data, create_sector(index, ++versions[index]));
+        }
+      }
+      const size_t data_length = remove_trailing_zeros(ByteSpan(data).subspan(data_offset)).size();
+      segments.push_back({first * kSectorBytes, kBlockBytes, data_offset, data_length, sectors});
+    }
+    while (!require_value(store->try_write_batch({segments, data}))) {
+      require_value(commit());
+    }
+  }
+
   std::vector<uint64_t> versions = std::vector<uint64_t>(kSectorCount);
   std::vector<uint64_t> committed_versions = versions;  // Guarded by the disk's mutex.
   int crash_count = 0;                                  // Guarded by the disk's mutex.
@@ -153,7 +174,6 @@ TEST_P(CrashTest, CommittedSectorsSurvivePowerLossAtAnyRequest) {
   open_store(GetParam());
   const bool has_log = GetParam() == DurabilityMode::kIntentLog;
   const uint64_t checkpoint_count = get_counter("block.storage.checkpoints");
-  const uint64_t omitted_count = get_counter("block.storage.unchanged_sectors");
   set_request_hook([this](const File&, bool is_sync) {
     if (crash_random.draw_chance(is_sync ? 0.15 : 0.005) && !HasFailure()) {
       verify_crash();
@@ -163,6 +183,7 @@ TEST_P(CrashTest, CommittedSectorsSurvivePowerLossAtAnyRequest) {
   Random random(2);
   for (int step = 0; step < 3000; ++step) {  // About six laps of the log.
     write_random_range(random);
+    write_random_batch(random);
     if (random.draw_chance(0.05)) {
       require_value(commit());
       const std::lock_guard lock(disk.mutex);
@@ -172,7 +193,6 @@ TEST_P(CrashTest, CommittedSectorsSurvivePowerLossAtAnyRequest) {
   store.reset();
   EXPECT_GE(crash_count, 10);
   EXPECT_EQ(get_counter("block.storage.checkpoints") >= checkpoint_count + 4, has_log);
-  EXPECT_EQ(get_counter("block.storage.unchanged_sectors") > omitted_count, has_log);
 }
 
 TEST_P(CrashTest, FailedCommitIsNeverFollowedBySuccess) {
@@ -250,7 +270,14 @@ TEST_F(ImageStoreTest, ReplayRepeatsTheOrderOfRacingWrites) {
   for (uint8_t value = 1; value <= 3; ++value) {
     threads.emplace_back([this, value] {
       for (uint64_t block = 1; block <= kBlockCount; ++block) {
-        require_value(write(kDataOffset + block * kBlockBytes, Bytes(kBlockBytes, value)));
+        const Bytes data(kBlockBytes, value);
+        const WriteSegment segment{kDataOffset + block * kBlockBytes, kBlockBytes, 0, 3001};
+        while (value > 1 && !require_value(store->try_write_batch({{&segment, 1}, data}))) {
+          require_value(commit());
+        }
+        if (value == 1) {
+          require_value(write(segment.offset, data));
+        }
       }
     });
   }

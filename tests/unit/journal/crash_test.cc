@@ -127,9 +127,9 @@ class CrashScenario : TestVolume {
   }
 
   uint64_t append_update(Journal& journal, Object& object, Content content,
-                         std::vector<DataUpdate> data = {}) {
+                         const std::vector<DataUpdate>& data = {}) {
     content.version = next_version_++;
-    content.sequence = journal.append({make_image(object, content)}, std::move(data));
+    content.sequence = journal.append(std::array{make_image(object, content)}, data);
     object.history.push_back(content);
     return content.sequence;
   }

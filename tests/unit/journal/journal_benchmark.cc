@@ -71,7 +71,8 @@ class JournalBenchmark {
   // Returns the address of the first unit.
   uint64_t add_chunk(Journal& journal, ChunkKind kind) {
     const uint64_t address = superblock_.get_chunk_address(next_chunk_++);
-    journal.append({seal_update(address, ChunkHeaderPage{{version_, kind}}.encode())}, {});
+    journal.append(std::array{seal_update(address, ChunkHeaderPage{{version_, kind}}.encode())},
+                   {});
     return address + kBlockBytes;
   }
 
@@ -100,8 +101,8 @@ class JournalBenchmark {
         pages.push_back(seal_update(bucket, bucket_image));
       }
       const Instant start = get_time();
-      journal->append(std::move(pages),
-                      {{inode, inode, 1, first_block + unit * kBlockBytes, block}});
+      journal->append(
+          pages, std::array{DataUpdate{inode, inode, 1, first_block + unit * kBlockBytes, block}});
       append_milliseconds_ += get_milliseconds_since(start);
       ++append_count_;
       // Under load, pages go home within about 150 ms, and the ring is trimmed once a second.

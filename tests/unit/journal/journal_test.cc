@@ -29,7 +29,7 @@ class JournalTest : public testing::Test, public TestVolume {
   }
 
   Task<> commit_page(PageUpdate update) {
-    co_await journal->wait_until_durable(journal->append({std::move(update)}, {}));
+    co_await journal->wait_until_durable(journal->append(std::array{std::move(update)}, {}));
   }
 
   void append_blocks(uint64_t version, uint64_t block_count) {
@@ -38,7 +38,7 @@ class JournalTest : public testing::Test, public TestVolume {
     for (uint64_t index = 0; index < block_count; ++index) {
       data.push_back(make_data(inode, 7, get_block_address(index), version));
     }
-    journal->append({make_inode(inode, version, 7)}, std::move(data));
+    journal->append(std::array{make_inode(inode, version, 7)}, data);
   }
 
   GatedDevice device{disk};
@@ -75,7 +75,7 @@ TEST_F(JournalTest, ReadyCoroutinesShareARecordWithOneImageForEachPage) {
 }
 
 TEST_F(JournalTest, RecordWithoutWaiterIsCommittedAfterCommitDelay) {
-  journal->append({make_page(page, 2)}, {});
+  journal->append(std::array{make_page(page, 2)}, {});
   simulator.run_for(19ms);
   EXPECT_TRUE(device.take_writes().empty());
   simulator.run_for(10ms);
@@ -98,7 +98,7 @@ TEST_F(JournalTest, RecordsInFlightAreBoundedAndBecomeDurableInOrder) {
 
 TEST_F(JournalTest, NothingGoesHomeBeforeItsRecordIsDurable) {
   device.block_writes(is_durable_write);
-  journal->append({make_page(page, 2)}, {});
+  journal->append(std::array{make_page(page, 2)}, {});
   EXPECT_FALSE(run_within(journal->write_home(page), 10s));
   EXPECT_TRUE(std::ranges::none_of(device.take_writes(), is_home_write));
 }
@@ -161,7 +161,7 @@ TEST_F(JournalTest, WriteHomeDoesNotWaitForOtherOwners) {
   device.block_writes([&](const Write& write) { return write.offset == page; });
   commit(*journal, {make_page(page, 2)});
   simulator.run_for(1s);
-  journal->append({make_inode(inode, 3, 0)}, {});
+  journal->append(std::array{make_inode(inode, 3, 0)}, {});
   EXPECT_TRUE(run_within(journal->write_home(inode), 15ms));
   EXPECT_TRUE(is_at_home(make_inode(inode, 3, 0)));
 }
@@ -169,7 +169,7 @@ TEST_F(JournalTest, WriteHomeDoesNotWaitForOtherOwners) {
 // As for the bucket of a temporary file, which its create and then its rename change.
 TEST_F(JournalTest, ExpeditedPageGoesHomeOnceAndInItsLastVersion) {
   commit(*journal, {make_page(page, 2)});
-  const uint64_t sequence = journal->append({make_page(page, 3)}, {});
+  const uint64_t sequence = journal->append(std::array{make_page(page, 3)}, {});
   journal->write_home_with_next_record(page);
   simulator.run(journal->wait_until_durable(sequence));
   commit(*journal, {make_inode(inode, 4, 0)});
@@ -184,7 +184,7 @@ TEST_F(JournalTest, CheckpointWritesTheDurableImageBehindAnUndurableOne) {
   device.block_writes([&](const Write& write) {
     return is_durable_write(write) && write.offset != superblock.get_journal_header_address(0);
   });
-  journal->append({make_page(page, 3)}, {});
+  journal->append(std::array{make_page(page, 3)}, {});
   const uint64_t checkpoint_count = get_counter("journal.checkpoints");
   simulator.run_for(6s);
   EXPECT_EQ(get_counter("journal.checkpoints"), checkpoint_count + 1);
@@ -262,7 +262,7 @@ TEST_F(JournalTest, FailedHomeWriteStopsCheckpoints) {
 }
 
 TEST_F(JournalTest, CloseMakesEverythingDurableAtHome) {
-  journal->append({make_page(page, 2)}, {});
+  journal->append(std::array{make_page(page, 2)}, {});
   simulator.run(journal->close());
   disk.lose_power(PowerLossMode::kDropAll);
   EXPECT_TRUE(is_at_home(make_page(page, 2)));
@@ -272,7 +272,7 @@ TEST_F(JournalTest, CloseMakesEverythingDurableAtHome) {
 }
 
 TEST_F(JournalTest, OutcomeOutlastsSixteenOtherProcesses) {
-  journal->append({make_page(page, 2)}, {});
+  journal->append(std::array{make_page(page, 2)}, {});
   const uint64_t first_id = journal->get_id();
   const auto reopen_journal = [&](uint64_t own_previous_id) {
     simulator.run(journal->close());

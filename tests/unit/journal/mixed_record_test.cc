@@ -61,7 +61,7 @@ class MixedRecordScenario : public TestVolume {
       for (uint64_t index = 0; index < data.size(); ++index) {
         data[index] = make_data(inode, 7, get_block_address(index), version);
       }
-      const uint64_t sequence = journal_->append({make_inode(inode, version, 7)}, std::move(data));
+      const uint64_t sequence = journal_->append(std::array{make_inode(inode, version, 7)}, data);
       last_versions_[sequence] = version;
       last_large_sequence_ = is_large ? sequence : last_large_sequence_;
       co_await journal_->wait_until_durable(sequence);

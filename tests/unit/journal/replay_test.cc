@@ -70,7 +70,7 @@ TEST_P(ReplayTest, WritesTheLatestContentDurablyAndClosesTheJournal) {
   const uint64_t journal_id = journal->get_id();
   commit(*journal, {make_inode(inode, 2, 7), make_page(page, 2)}, {make_data(inode, 7, block, 1)});
   commit(*journal, {make_inode(inode, 3, 7)}, {make_data(inode, 7, block, 2)});
-  journal->append({make_page(page, 4)}, {});
+  journal->append(std::array{make_page(page, 4)}, {});
   ASSERT_TRUE(crash_and_replay());
   disk.lose_power(PowerLossMode::kDropAll);
   EXPECT_TRUE(is_at_home(make_page(page, 2)));
@@ -157,7 +157,7 @@ TEST_P(ReplayTest, StopsAtAMissingRecordThatWasNeverDurable) {
     return write.offset == ring + kSectorBytes || write.offset == mirror + kSectorBytes;
   });
   for (uint64_t version = 2; version < 6; ++version) {
-    journal->append({make_inode(inode, version, 0)}, {});
+    journal->append(std::array{make_inode(inode, version, 0)}, {});
     simulator.run_for(30ms);
   }
   const uint64_t discarded_count = get_counter("replay.discarded_records");

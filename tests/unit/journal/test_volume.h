@@ -90,8 +90,9 @@ struct TestVolume {
   std::unique_ptr<Journal> open_journal(uint32_t slot, Journal::Options options = {}) {
     return simulator.run(Journal::open(disk, superblock, slot, std::move(options))).value();
   }
-  void commit(Journal& journal, std::vector<PageUpdate> pages, std::vector<DataUpdate> data = {}) {
-    simulator.run(journal.wait_until_durable(journal.append(std::move(pages), std::move(data))));
+  void commit(Journal& journal, const std::vector<PageUpdate>& pages,
+              const std::vector<DataUpdate>& data = {}) {
+    simulator.run(journal.wait_until_durable(journal.append(pages, data)));
   }
   Status replay(std::optional<uint32_t> slot) { return simulator.run(replay_journals(disk, slot)); }
   Result<SlotOutcome> read_outcome(uint32_t slot) {

@@ -67,9 +67,9 @@ class ChunkHeaderTest : public RepairTest, public testing::WithParamInterface<bo
     const auto journal = simulator.run(Journal::open(disk, superblock, 0, {})).value();
     const InodePage stale_inode{{.mode = S_IFREG, .data_epoch = 7}};
     simulator.run(journal->wait_until_durable(
-        journal->append({seal_update(blocks[0], DirectoryPage().encode()),
-                         seal_update(blocks[1], stale_inode.encode())},
-                        {TestVolume::make_data(blocks[1], 7, blocks[2], 1)})));
+        journal->append(std::array{seal_update(blocks[0], DirectoryPage().encode()),
+                                   seal_update(blocks[1], stale_inode.encode())},
+                        std::array{TestVolume::make_data(blocks[1], 7, blocks[2], 1)})));
   }
 
   std::vector<uint64_t> blocks;

@@ -1,0 +1,54 @@
+#include "block/write_batch.h"
+
+#include <array>
+
+namespace tandemfs {
+namespace {
+
+bool is_valid_segment(const WriteSegment& segment, uint64_t data_bytes) {
+  const bool is_whole = segment.sectors == kAllSectors;
+  const uint64_t filled_bytes =
+      is_whole ? segment.length.value() : std::popcount(segment.sectors) * kSectorBytes;
+  return filled_bytes != 0 && (segment.offset | segment.length) % kSectorBytes == 0 &&
+         (is_whole || (segment.offset % kBlockBytes == 0 && segment.length == kBlockBytes)) &&
+         segment.data_length <= filled_bytes &&
+         uint64_t{segment.data_offset} + segment.data_length <= data_bytes;
+}
+
+}  // namespace
+
+Result<WriteBatch> WriteBatch::decode(ByteSpan bytes, uint64_t segment_count,
+                                      uint64_t device_bytes) {
+  static_assert(alignof(WriteSegment) == 1);
+  if (segment_count == 0 || segment_count > kMaxSegmentCount ||
+      segment_count * sizeof(WriteSegment) > bytes.size()) {
+    return make_error(EINVAL);
+  }
+  const WriteBatch batch{{reinterpret_cast<const WriteSegment*>(bytes.data()), segment_count},
+                         bytes.subspan(segment_count * sizeof(WriteSegment))};
+  uint64_t total_length = 0;
+  for (const WriteSegment& segment : batch.segments) {
+    if (!is_valid_segment(segment, batch.data.size())) {
+      return make_error(EINVAL);
+    }
+    if (segment.offset > device_bytes || segment.length > device_bytes - segment.offset) {
+      return make_error(ENOSPC);
+    }
+    total_length += segment.length;
+  }
+  if (total_length > kMaxTotalLength || batch.data.size() > kMaxDataBytes) {
+    return make_error(EINVAL);
+  }
+  return batch;
+}
+
+ByteSpan remove_trailing_zeros(ByteSpan bytes) {
+  static constexpr std::array<uint8_t, 64> kZeros{};
+  while (bytes.size() >= kZeros.size() &&
+         std::memcmp(bytes.last(kZeros.size()).data(), kZeros.data(), kZeros.size()) == 0) {
+    bytes = bytes.first(bytes.size() - kZeros.size());
+  }
+  return bytes;
+}
+
+}  // namespace tandemfs

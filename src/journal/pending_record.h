@@ -1,0 +1,35 @@
+#pragma once
+
+// One record from its first transaction until it is durable.
+
+#include "journal/journal_area.h"
+#include "journal/write_back.h"
+
+namespace tandemfs {
+
+struct RecordEntry : HomeUpdate {
+  // For data only.
+  uint64_t inode_address = 0;
+  uint64_t data_epoch = 0;
+
+  uint64_t get_max_encoded_bytes() const { return is_data ? kEncodedBlockBytes : content->size(); }
+};
+
+struct PendingRecord {
+  // Sets `encoded`. `header` needs its journal id and its two sequences.
+  void encode(RecordHeader header, const JournalArea& area);
+  // Returns the request that writes `part` of `encoded`, whose segments it stores in `segments`.
+  WriteBatch make_batch(const JournalArea::RingPart& part, bool has_mirror,
+                        std::vector<WriteSegment>& segments);
+  void clear();
+
+  std::vector<RecordEntry> entries;
+  uint64_t max_body_bytes = 0;
+  Instant commit_deadline;
+  Instant issue_time;
+  Bytes encoded;
+  uint32_t pending_write_count = 0;
+  WaitQueue durability_waiters;
+};
+
+}  // namespace tandemfs
