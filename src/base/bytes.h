@@ -10,14 +10,14 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/buffer.h"
+
 namespace tandemfs {
 
 static_assert(std::endian::native == std::endian::little,
               "disk and wire structures are stored in little-endian host layout");
 
 using Bytes = std::vector<uint8_t>;
-using ByteSpan = std::span<const uint8_t>;
-using SharedBytes = std::shared_ptr<const Bytes>;
 
 inline constexpr uint64_t kKibibyte = 1024;
 inline constexpr uint64_t kMebibyte = 1024 * kKibibyte;
@@ -37,9 +37,6 @@ constexpr uint64_t round_down(uint64_t value, uint64_t unit) { return value / un
 template <typename T>
 concept PackedStruct = std::has_unique_object_representations_v<T>;
 
-inline SharedBytes share_bytes(Bytes bytes) {
-  return std::make_shared<const Bytes>(std::move(bytes));
-}
 inline ByteSpan as_byte_span(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
 }

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Selects AVX2 or AVX-512 at run time.
+#endif
 
 #include "base/bytes.h"
 

@@ -204,7 +204,7 @@ Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
       is_bug_planted(PlantedBug::kKeepPageAfterRevocation) && entry->cache.value;
   const bool has_value = !frame.value.empty() && check_value(message.resource, frame.value);
   if (has_value && !keeps_stale_value) {
-    entry->cache.value = share_bytes(Bytes(frame.value.begin(), frame.value.end()));
+    entry->cache.value = share_bytes(frame.value);
   }
   entry->accepts_exclusive = false;
   entry->mode = message.mode;
@@ -265,8 +265,7 @@ void NodeLockTable::handle_query_reply(LockFrameType query_type, const ResourceF
   const auto& queries = get_shard(resource).queries;
   const bool has_value = !reply.value.empty() && (query_type != LockFrameType::kSnapshotQuery ||
                                                   check_value(resource, reply.value));
-  const SharedBytes value =
-      has_value ? share_bytes({reply.value.begin(), reply.value.end()}) : nullptr;
+  const SharedBytes value = has_value ? share_bytes(reply.value) : nullptr;
   const bool answers_earlier_queries =
       query_type != LockFrameType::kLengthQuery && query_type != LockFrameType::kBroadcastQuery;
   for (const auto& [key, query] : std::ranges::subrange(

@@ -55,7 +55,7 @@ InodeId get_inode_id(EntryTarget target) {
   return {.number = target.inode_address / kSectorBytes, .is_directory = target.is_directory()};
 }
 
-uint64_t get_charged_bytes(const Bytes& content) { return round_up(content.size(), kBlockBytes); }
+uint64_t get_charged_bytes(ByteSpan content) { return round_up(content.size(), kBlockBytes); }
 
 }  // namespace
 

@@ -327,7 +327,7 @@ Task<Status> Transaction::read_from_disk(PageRequest request) {
   co_return {};
 }
 
-ByteSpan Transaction::record_version(const Bytes& image) {
+ByteSpan Transaction::record_version(ByteSpan image) {
   session_.highest_version = std::max(session_.highest_version, get_page_header(image).version);
   return image;
 }

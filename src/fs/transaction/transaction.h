@@ -270,7 +270,7 @@ class Transaction {
   std::span<HeldLock> begin_lock_waits();
   Task<Status> read_requested_pages();
   Task<Status> read_from_disk(PageRequest request);
-  ByteSpan record_version(const Bytes& image);
+  ByteSpan record_version(ByteSpan image);
   void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);

@@ -30,7 +30,7 @@ class InvalidValueTest : public FileSystemTest, public testing::WithParamInterfa
     Bytes value;
     peer_->use_lock(resource, LockMode::kExclusive, [&](const LockGuard& guard) {
       ASSERT_TRUE(guard.get_cache().value);
-      value = *guard.get_cache().value;
+      append_bytes(value, *guard.get_cache().value);
     });
     return value;
   }
