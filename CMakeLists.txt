@@ -39,7 +39,7 @@ find_package(Threads REQUIRED)
 include(cmake/layer.cmake)
 
 # Each layer depends only on layers listed before it.
-foreach(layer base format runtime net block membership lock journal fs fuse fsck bench cli)
+foreach(layer base format runtime net block membership lock journal fs fuse library import fsck bench cli)
   add_subdirectory(src/${layer})
 endforeach()
 

@@ -32,6 +32,7 @@ enum class PlantedBug {
   kSkipDataVerification,
   kKeepChecksumOfZeroedBlock,
   kOmitRecordMirror,
+  kKeepStagedOrphan,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

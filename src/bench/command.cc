@@ -54,6 +54,10 @@ void add_workload_options(CLI::App& command, bench::WorkloadOptions& workload) {
 }
 
 void add_load_options(CLI::App& command, BenchOptions& options) {
+  add_enum_option(command, "--method", options.method,
+                  {{"posix", bench::Method::kPosix}, {"put", bench::Method::kPut}},
+                  "posix (default): create, write, fsync, close and rename; put: one call of "
+                  "libtandemfs, which with --link does not replace");
   command.add_option("--threads", options.threads_per_mount, "Delivering threads for each mount")
       ->check(CLI::Range(1, 1024));
   command.add_option(

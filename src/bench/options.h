@@ -8,6 +8,7 @@
 namespace tandemfs::bench {
 
 enum class Layout : uint32_t { kHot, kSpread, kRace, kMaildirs };
+enum class Method { kPosix, kPut };
 enum class SizeDistribution : uint32_t { kFixed, kMixed, kMail };
 
 // Everything that determines the path and the body of each delivery. Stored in a record file.
@@ -53,6 +54,7 @@ struct BenchOptions {
 
   WorkloadOptions workload;
   GroupOptions group;
+  Method method = Method::kPosix;
   std::vector<std::string> mounts;
   // Some of `mounts`, whose deliveries are verified but not measured.
   std::vector<std::string> unmeasured_mounts;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "bench/message.h"
+#include "library/tandemfs.h"
 
 namespace tandemfs::bench {
 namespace {
@@ -61,31 +62,22 @@ class Producer {
     }
     const ByteSpan body =
         encode_message(options_.workload.run_id, id, state_.workload.get_size_bytes(id), buffer_);
-    const std::string temporary_path = state_.workload.get_temporary_path(id);
     const Clock::time_point start_time = Clock::now();
     step_end_time_ = start_time;
-    if (state_.report_status(mount_index_, deliver_message(id, temporary_path, body))) {
+    if (state_.report_status(mount_index_, deliver_message(id, body))) {
       record_completion(scheduled_time, start_time, body.size());
     } else if (!mount_.has_failed) {
+      const std::string temporary_path = state_.workload.get_temporary_path(id);
       state_.report_status(mount_index_, ignore_error(unlink_file(temporary_path), ENOENT));
     }
     delivery.flags |= Delivery::kFinished;
   }
 
-  Status deliver_message(uint64_t id, const std::string& temporary_path, ByteSpan body) {
-    File file = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
-    finish_step(Step::kCreate);
-    TRY(file.write_all(body));
-    finish_step(Step::kWrite);
-    if (!options_.skip_fsync) {
-      TRY(file.sync());
-      finish_step(Step::kFsync);
-    }
-    TRY(file.close());
-    finish_step(Step::kClose);
+  Status deliver_message(uint64_t id, ByteSpan body) {
     const std::string delivered_path = state_.workload.get_delivered_path(id);
-    const Delivery::Flag outcome = TRY(publish_message(id, temporary_path, delivered_path));
-    finish_step(Step::kRename);
+    const Delivery::Flag outcome =
+        TRY(options_.method == Method::kPut ? put_message(id, delivered_path, body)
+                                            : write_message(id, delivered_path, body));
     if (options_.fsync_directory) {
       TRY(sync_directory(delivered_path.substr(0, delivered_path.rfind('/'))));
       finish_step(Step::kFsyncDirectory);
@@ -101,15 +93,57 @@ class Producer {
     return {};
   }
 
-  Result<Delivery::Flag> publish_message(uint64_t id, const std::string& temporary_path,
-                                         const std::string& delivered_path) {
-    if (!options_.workload.deliver_by_link) {
-      TRY(rename_file(temporary_path, delivered_path));
-      return Delivery::kAcknowledged;
+  Result<Delivery::Flag> write_message(uint64_t id, const std::string& delivered_path,
+                                       ByteSpan body) {
+    const std::string temporary_path = state_.workload.get_temporary_path(id);
+    File file = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
+    finish_step(Step::kCreate);
+    TRY(file.write_all(body));
+    finish_step(Step::kWrite);
+    if (!options_.skip_fsync) {
+      TRY(file.sync());
+      finish_step(Step::kFsync);
     }
-    const Status status = link_file(temporary_path, delivered_path);
-    TRY(state_.workload.is_raced(id) ? ignore_error(status, EEXIST) : status);
-    TRY(unlink_file(temporary_path));
+    TRY(file.close());
+    finish_step(Step::kClose);
+    Result<Delivery::Flag> outcome = Delivery::kAcknowledged;
+    if (options_.workload.deliver_by_link) {
+      outcome = TRY(convert_to_outcome(id, link_file(temporary_path, delivered_path)));
+      TRY(unlink_file(temporary_path));
+    } else {
+      TRY(rename_file(temporary_path, delivered_path));
+    }
+    finish_step(Step::kRename);
+    return outcome;
+  }
+
+  // A layout with one mailbox keeps its channel open.
+  Result<Delivery::Flag> put_message(uint64_t id, const std::string& delivered_path,
+                                     ByteSpan body) {
+    const size_t name_offset = delivered_path.rfind('/') + 1;
+    const char* const name = &delivered_path[name_offset];
+    const unsigned flags = options_.workload.deliver_by_link ? TANDEMFS_NOREPLACE : 0;
+    Status status;
+    if (channel_) {
+      status = check_call(
+          tandemfs_channel_put(channel_.get(), name, body.data(), body.size(), 0644, flags),
+          "tandemfs_channel_put", delivered_path);
+    } else {
+      const File directory = TRY(File::open(delivered_path.substr(0, name_offset), O_PATH));
+      status = check_call(
+          tandemfs_put(directory.get_descriptor(), name, body.data(), body.size(), 0644, flags),
+          "tandemfs_put", delivered_path);
+      if (!options_.workload.has_many_mailboxes()) {
+        channel_.reset(tandemfs_open_channel(directory.get_descriptor()));
+      }
+    }
+    finish_step(Step::kPut);
+    return convert_to_outcome(id, status);
+  }
+
+  Result<Delivery::Flag> convert_to_outcome(uint64_t id, const Status& status) const {
+    const bool may_lose_race = options_.workload.deliver_by_link && state_.workload.is_raced(id);
+    TRY(may_lose_race ? ignore_error(status, EEXIST) : status);
     return status ? Delivery::kAcknowledged : Delivery::kRejected;
   }
 
@@ -149,6 +183,8 @@ class Producer {
   const Schedule schedule_;
   const bool is_measured_;
   Bytes buffer_;
+  std::unique_ptr<tandemfs_channel, void (*)(tandemfs_channel*)> channel_{nullptr,
+                                                                          tandemfs_close_channel};
   Clock::time_point step_end_time_;
   std::array<std::chrono::nanoseconds, kStepNames.size()> step_durations_{};
 };

@@ -42,9 +42,9 @@ struct Delivery {
   std::atomic<uint16_t> host;  // In the names with this id. It is set before their first use.
 };
 
-enum class Step : size_t { kCreate, kWrite, kFsync, kClose, kRename, kFsyncDirectory };
-inline constexpr std::array kStepNames = {"create", "write",  "fsync",
-                                          "close",  "rename", "fsync_directory"};
+enum class Step : size_t { kCreate, kWrite, kFsync, kClose, kRename, kFsyncDirectory, kPut };
+inline constexpr std::array kStepNames = {"create", "write",           "fsync", "close",
+                                          "rename", "fsync_directory", "put"};
 
 enum class Mismatch : size_t { kMissing, kCorrupt, kWrongMessage, kDuplicate, kTemporaryName };
 inline constexpr std::array kMismatchNames = {"missing", "corrupt", "wrong_message", "duplicate",

@@ -7,6 +7,7 @@
 #include "bench/command.h"
 #include "cli/commands.h"
 #include "cli/units.h"
+#include "import/command.h"
 
 namespace tandemfs {
 namespace {
@@ -55,6 +56,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_status_command(app, exit_code);
   add_grow_command(app, exit_code);
   add_fsck_command(app, exit_code);
+  add_import_command(app, exit_code);
   add_bench_command(app, exit_code);
   add_cluster_command(app, exit_code);
   read_integers_as_decimal(app);

@@ -22,9 +22,9 @@ struct Settings {
   std::filesystem::path image;                      // Of the block server.
   std::filesystem::path state_directory;            // Of the block server.
   std::vector<std::filesystem::path> mount_points;  // Of a node.
-  // It lets the preload library run a mount's renames concurrently. It is off because security
-  // modules and audit rules cannot see it; turn it on where none applies to the mount. See
-  // journal/concurrent-renames.md.
+  // It lets libtandemfs and the preload library run a mount's deliveries concurrently. It is off
+  // because security modules and audit rules cannot see it; turn it on where none applies to the
+  // mount. See journal/concurrent-renames.md.
   bool serves_rename_ioctl = false;
   // Of a lock server. It excludes a machine whose clock was frozen, and has no default because it
   // depends on the site. Set it if nodes are virtual machines. See journal/power-fence.md.

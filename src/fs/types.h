@@ -10,6 +10,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "format/acl.h"
 
@@ -56,6 +57,9 @@ struct Credentials {
                                         std::optional<InodeOwner> owner) = nullptr;
   // Returns the kernel's setting fs.protected_regular. Null: 0.
   int (*read_protected_regular)() = nullptr;
+  // For a call that bypasses the kernel's check: whether a mount may cover a name of `inode`. The
+  // removal of a name then fails with EBUSY.
+  std::function<bool(InodeId inode)> may_be_mount_point;
   // If set, called for each change of this caller before its record is sent.
   std::function<void(const JournaledChange&)> on_change_journaled;
 };
@@ -112,6 +116,23 @@ struct NewInode {
   uint32_t mode = 0;  // With the file type.
   uint64_t device_number = 0;
   std::string symlink_target;
+};
+
+// What a put sets before its file has a name.
+struct InitialAttributes {
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  int64_t access_time_ns = 0;
+  int64_t modification_time_ns = 0;
+  std::vector<std::pair<std::string_view, std::string_view>> xattrs;
+};
+
+struct PutRequest {
+  InodeId directory;
+  std::string_view name;
+  uint32_t mode = 0;  // As for open, or with `attributes` as for chmod.
+  bool may_replace = true;
+  const InitialAttributes* attributes = nullptr;
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };

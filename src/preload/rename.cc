@@ -1,4 +1,4 @@
-// Replaces rename, renameat and renameat2 with the ioctl of fuse/handlers/rename_channel.h.
+// Replaces rename, renameat and renameat2 with the ioctl of fuse/handlers/control_channel.h.
 // Whenever the ioctl is unavailable, or another errno than the system call's is conceivable, the
 // system call runs instead. The functions allocate nothing, keep no state and are no cancellation
 // points, so they are as safe in signal handlers and after fork as the originals.

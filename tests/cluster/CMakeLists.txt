@@ -7,7 +7,7 @@ target_compile_definitions(tandemfs_cluster_fixture
 add_dependencies(tandemfs_cluster_fixture tandemfs)
 
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
-add_test_program(cluster tandemfs_fault_fixture PkgConfig::liburing)
+add_test_program(cluster tandemfs_fault_fixture tandemfs_library tandemfs_format PkgConfig::liburing)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
                                        ${CMAKE_CURRENT_SOURCE_DIR}/serial_tests.cmake)
 target_sources(cluster_test PRIVATE random_operations.cc)

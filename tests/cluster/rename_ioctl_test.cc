@@ -280,6 +280,7 @@ TEST_F(RenameIoctlTest, RootWithoutCapabilitiesOverridesNoPermission) {
 using DefaultRenameIoctlTest = ClusterTest;
 
 TEST_F(DefaultRenameIoctlTest, PreloadLibraryUsesTheSystemCall) {
+  write_file(get_config_path(), "");  // `cluster up` enables the ioctl in a file that it creates.
   start_cluster({.node_count = 1});
   write_file(get_mount(0) / "file", "");
   EXPECT_EQ(try_open(get_mount(0) / kControlPath, O_WRONLY), ENAMETOOLONG);

@@ -15,7 +15,7 @@ set(serve_ioctl --setting "rename_ioctl = 'on'")
 # Twelve faults are one of each type.
 add_test(NAME history.EachFaultType
          COMMAND ${run_history} ${serve_ioctl} --faults 12 --nodes 4 --rate 250 --require-counters
-                 fs.absorbed_renames,fs.rename_target_fetches)
+                 fs.absorbed_renames,fs.rename_target_fetches,fuse.batch_operations)
 # Faults that fence a node which survives, so that nothing that has returned may be undone.
 # Without rule `stall`: on a loaded machine, a directory move can exceed 3 s (bug 36).
 add_test(NAME history.FencedSurvivors

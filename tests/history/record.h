@@ -33,7 +33,7 @@ inline constexpr uint64_t kTokenCount = 300;
 inline constexpr uint64_t kCounterCount = 4;
 inline constexpr uint64_t kAppendLogCount = 16;
 
-// A file id is unique in a history: the recorder id and the log index of its kWriteTemporary.
+// A file id is unique in a history: the recorder id and the log index of its first record.
 inline constexpr int kLogIndexBits = 40;
 constexpr uint64_t make_file_id(uint32_t node, uint64_t log_index) {
   return (uint64_t{node} + 1) << kLogIndexBits | log_index;
@@ -86,7 +86,7 @@ enum class Kind : uint8_t {
   kWriteTemporary,   // Create, write and perhaps fsync file `value` in tmp/. source: WriteProgress.
   kClose,            // Close file `value`.
   kRemoveTemporary,  // Unlink the temporary name of file `value`.
-  kDeliver,          // Rename file `value` from tmp/ to name `target` of group `key`.
+  kDeliver,          // Rename file `value` from tmp/ to name `target` of group `key`. Or kByPut.
   kLink,             // As kDeliver, by link.
   kMove,             // Rename name `source` of group `key` to name `target`.
   kUnlink,           // Unlink name `target` of group `key`. source kSynced: and fsync its parent.
@@ -120,6 +120,9 @@ constexpr bool is_move(Kind kind) {
 }
 
 enum WriteProgress : uint8_t { kNotCreated, kCreated, kSynced };
+
+// The `source` of a kDeliver by libtandemfs, whose file has no temporary name and no other record.
+inline constexpr uint8_t kByPut = 1;
 
 inline constexpr uint64_t kLogMagic = 0x31'74'73'69'68'73'66'74;
 inline constexpr uint32_t kNoResponse = UINT32_MAX;

@@ -132,6 +132,7 @@ Result<Settings> prepare_cluster(const ClusterDirectory& directory,
   } else {
     // All processes share one clock, so no lease expires while that clock is stopped.
     sources.flags.emplace("clock_mode", get_clock_mode_name(ClockMode::kContinuous));
+    sources.flags.emplace("rename_ioctl", "on");  // For `bench --method put`.
   }
   Settings settings = TRY(load_settings(sources));
   TRY(require_default_paths(directory, settings));

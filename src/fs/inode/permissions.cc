@@ -75,13 +75,14 @@ bool is_owner_or_root(const Credentials& caller, const InodeFields& inode) {
 }
 
 Status check_removal_permission(const Credentials& caller, const Inode& directory,
-                                const InodeFields& target) {
+                                const Inode& target) {
   TRY(check_permission(caller, directory, W_OK | X_OK));
   if ((directory.mode & S_ISVTX) != 0 && !is_owner_or_root(caller, target) &&
       caller.uid != directory.uid) {
     return make_error(EPERM);
   }
-  return {};
+  return caller.may_be_mount_point && caller.may_be_mount_point(target.id) ? make_error(EBUSY)
+                                                                           : Status();
 }
 
 Status check_sticky_open_permission(const Credentials& caller, const InodeFields& directory,

@@ -22,7 +22,7 @@ Status check_permission(const Credentials& caller, const Inode& inode, int mask)
 
 // Whether the caller may remove or replace an entry of `directory` that refers to `target`.
 Status check_removal_permission(const Credentials& caller, const Inode& directory,
-                                const InodeFields& target);
+                                const Inode& target);
 
 // Whether O_CREAT may open the existing `file`, by the rule of Linux's fs.protected_regular. Fails
 // with EACCES.

@@ -2,6 +2,8 @@
 
 #include <linux/falloc.h>
 
+#include <boost/scope_exit.hpp>
+
 #include "fs/allocation/volume_statistics.h"
 #include "fs/coherence/data_change.h"
 #include "fs/coherence/file_locks.h"
@@ -20,6 +22,7 @@
 #include "fs/operations/get_attributes.h"
 #include "fs/operations/link.h"
 #include "fs/operations/lookup.h"
+#include "fs/operations/put.h"
 #include "fs/operations/read.h"
 #include "fs/operations/rename.h"
 #include "fs/operations/seek.h"
@@ -40,6 +43,7 @@ LatencyHistogram create_latency("fs.operation", "create");
 LatencyHistogram link_latency("fs.operation", "link");
 LatencyHistogram unlink_latency("fs.operation", "unlink");
 LatencyHistogram rename_latency("fs.operation", "rename");
+LatencyHistogram put_latency("fs.operation", "put");
 LatencyHistogram read_latency("fs.operation", "read");
 LatencyHistogram write_latency("fs.operation", "write");
 LatencyHistogram sync_latency("fs.operation", "sync");
@@ -204,6 +208,26 @@ class ClusterFileSystem final : public FileSystem {
     }));
   }
 
+  Task<Result<RenameResult>> put(const Credentials& caller, const PutRequest& request,
+                                 ByteSpan content) override {
+    static_assert(kMaxSinglePutBytes <= kMaxAtomicWriteBytes);
+    CHECK(content.size() <= kMaxSinglePutBytes);
+    return put_latency.measure(
+        change_data(caller, {}, [&caller, &request, content](Transaction& transaction) {
+          return put_file(transaction, caller, request, content, std::nullopt);
+        }));
+  }
+
+  Task<Result<RenameResult>> put_in_parts(const Credentials& caller, const PutRequest& request,
+                                          uint64_t size, const PartReader& read_part) override {
+    while (true) {
+      Result<RenameResult> result = co_await stage_and_put(caller, request, size, read_part);
+      if (result || result.error().code != kStagedFileLost) {
+        co_return result;
+      }
+    }
+  }
+
   Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) override {
     return supervisor_.run_operation([=](Transaction& transaction) {
       return is_ancestor_directory(transaction, ancestor, directory);
@@ -328,6 +352,35 @@ class ClusterFileSystem final : public FileSystem {
   }
 
  private:
+  Task<Result<RenameResult>> stage_and_put(const Credentials& caller, const PutRequest& request,
+                                           uint64_t size, const PartReader& read_part) {
+    Credentials writer = caller;
+    writer.on_change_journaled = nullptr;  // Only the last change has an effect.
+    const InodeId file = CO_TRY(co_await run_change(writer, [&](Transaction& transaction) {
+      return create_staged_file(transaction, writer, request);
+    }));
+    BOOST_SCOPE_EXIT_ALL(&) {
+      if (CoherenceContext* const session = supervisor_.find_session()) {
+        session->ledger->abandon_staged_orphan(file);
+      }
+    };
+    const uint64_t max_write_bytes = node_.superblock.get_max_write_bytes();
+    for (uint64_t offset = 0; offset < size;) {
+      for (ByteSpan part = CO_TRY(co_await read_part(offset)); !part.empty();) {
+        const WriteResult written =
+            CO_TRY(co_await change_data(writer, {}, [&](Transaction& transaction) {
+              return append_to_staged_file(transaction, writer, file,
+                                           part.first(std::min(part.size(), max_write_bytes)));
+            }));
+        part = part.subspan(written.byte_count);
+        offset = written.end_offset;
+      }
+    }
+    co_return co_await change_data(caller, {}, [&](Transaction& transaction) {
+      return put_file(transaction, caller, request, {}, file);
+    });
+  }
+
   // Runs an operation that changes no file data.
   template <typename Body>
   Task<BodyResult<Body>> run_change(const Credentials& caller, Body body) {

@@ -29,6 +29,8 @@ class PageCache;
 class PermissionSubscriber;
 class SizeSubscriber;
 
+inline constexpr uint64_t kMaxSinglePutBytes = 256 * kKibibyte;
+
 class FileSystem {
  public:
   // Joins the cluster, waiting for servers that are unreachable. Fails, with a message, for a
@@ -97,6 +99,16 @@ class FileSystem {
                                             std::string_view source_name, InodeId target_directory,
                                             std::string_view target_name, RenameMode mode,
                                             std::optional<InodeId> expected_target = {}) = 0;
+  // Stores `content`, of at most kMaxSinglePutBytes, as a new file under a name. It has the effect
+  // and the errors of a rename from a name that nobody has seen.
+  virtual Task<Result<RenameResult>> put(const Credentials& caller, const PutRequest& request,
+                                         ByteSpan content) = 0;
+  // The same for any `size`. `read_part` returns content from `offset`, at least one byte, which
+  // stays valid until its next call. It starts again at offset 0 after a fence.
+  using PartReader = std::function<Task<Result<ByteSpan>>(uint64_t offset)>;
+  virtual Task<Result<RenameResult>> put_in_parts(const Credentials& caller,
+                                                  const PutRequest& request, uint64_t size,
+                                                  const PartReader& read_part) = 0;
   // Whether the directory `ancestor` is `directory` or one of its ancestors.
   virtual Task<Result<bool>> is_ancestor(InodeId ancestor, InodeId directory) = 0;
 

@@ -76,29 +76,8 @@ Status create_root_page(Transaction& transaction, Inode& inode) {
 // Requires that `name` is absent and locked.
 Result<Inode> insert_new_inode(const Credentials& caller, const Directory& directory,
                                HashedName name, const NewInode& request) {
-  Transaction& transaction = directory.get_transaction();
-  InodeFields fields = make_inode_fields(caller, directory.inode, request);
-  Xattrs xattrs = inherit_acls(caller, directory.inode, fields.mode);
-  const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kInodes));
-  Inode inode{{fields}, {address / kSectorBytes, fields.generation, S_ISDIR(fields.mode)}};
-  inode.creation_admission_hash =
-      transaction.get_session().node.membership->get_view_tracker().get_admission_hash();
-  if (inode.id.is_directory) {
-    inode.parent_address = directory.inode.get_address();
-    inode.directory_root_address = TRY(transaction.allocate_unit(ChunkKind::kPages));
-    transaction.get_session().locks->prefetch(
-        make_resource(ResourceClass::kRoot, inode.directory_root_address), LockMode::kExclusive);
-  }
-  TRY(transaction.acquire_lock(inode.get_resource(), LockMode::kExclusive));
-  if (inode.id.is_directory) {
-    TRY(create_root_page(transaction, inode));
-  } else if (S_ISLNK(inode.mode)) {
-    TRY(write_file_data(transaction, inode, 0, as_byte_span(request.symlink_target)));
-  }
-  if (!xattrs.empty()) {
-    TRY(store_xattrs(transaction, inode, std::move(xattrs)));
-  }
-  inode.store_page(transaction);
+  const Inode inode = TRY(allocate_inode(caller, directory, request));
+  inode.store_page(directory.get_transaction());
   TRY(set_directory_entry(directory, name, EntryTarget::from_inode(inode),
                           EntryChangeKind::kCreation));
   TRY(record_directory_change(directory, inode.id.is_directory ? 1 : 0));
@@ -125,6 +104,33 @@ Result<Attributes> open_existing_file(Transaction& transaction, const Credential
 }
 
 }  // namespace
+
+Result<Inode> allocate_inode(const Credentials& caller, const Directory& directory,
+                             const NewInode& request) {
+  Transaction& transaction = directory.get_transaction();
+  InodeFields fields = make_inode_fields(caller, directory.inode, request);
+  Xattrs xattrs = inherit_acls(caller, directory.inode, fields.mode);
+  const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kInodes));
+  Inode inode{{fields}, {address / kSectorBytes, fields.generation, S_ISDIR(fields.mode)}};
+  inode.creation_admission_hash =
+      transaction.get_session().node.membership->get_view_tracker().get_admission_hash();
+  if (inode.id.is_directory) {
+    inode.parent_address = directory.inode.get_address();
+    inode.directory_root_address = TRY(transaction.allocate_unit(ChunkKind::kPages));
+    transaction.get_session().locks->prefetch(
+        make_resource(ResourceClass::kRoot, inode.directory_root_address), LockMode::kExclusive);
+  }
+  TRY(transaction.acquire_lock(inode.get_resource(), LockMode::kExclusive));
+  if (inode.id.is_directory) {
+    TRY(create_root_page(transaction, inode));
+  } else if (S_ISLNK(inode.mode)) {
+    TRY(write_file_data(transaction, inode, 0, as_byte_span(request.symlink_target)));
+  }
+  if (!xattrs.empty()) {
+    TRY(store_xattrs(transaction, inode, std::move(xattrs)));
+  }
+  return inode;
+}
 
 Result<Attributes> create_inode(Transaction& transaction, const Credentials& caller,
                                 InodeId directory_id, std::string_view name,

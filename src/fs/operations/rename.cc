@@ -91,31 +91,12 @@ Status move_inode(const Credentials& caller, Inode& inode, const Directory& dest
   return {};
 }
 
-// Returns the lock of a file that this node has just written, if another is likely to read it next.
-void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
-  auto& session = transaction.get_session<OperationContext>();
-  if (inode.id.is_directory || session.journal->get_dirty_sequence(inode.get_resource()) == 0) {
-    return;
-  }
-  if (session.consumption.is_reader_expected()) {
-    transaction.return_after_commit(inode.get_resource());
-    transaction.run_after_commit([&session] {
-      handover_count.add();
-      session.consumption.record_early_return();
-    });
-  } else {
-    transaction.run_after_commit([&session] { session.consumption.record_kept_lock(); });
-  }
-}
-
 // Locks the source before the target's bucket, if that needs no message and may permit absorption.
 Result<std::optional<Inode>> load_source_early(EntryTarget entry, const Directory& destination,
                                                RenameMode mode) {
   Transaction& transaction = destination.get_transaction();
   const auto& session = transaction.get_session<OperationContext>();
-  if (mode != RenameMode::kReplace || entry.is_directory() ||
-      (destination.inode.mode & S_ISVTX) != 0 ||
-      session.node.options.optimizations.disables_rename_absorption ||
+  if (mode != RenameMode::kReplace || entry.is_directory() || !permits_absorption(destination) ||
       session.locks->get_cached_mode(make_resource(ResourceClass::kFile, entry.inode_address)) !=
           LockMode::kExclusive) {
     return std::nullopt;
@@ -145,6 +126,36 @@ int count_directories(const std::optional<EntryTarget>& entry) {
 }
 
 }  // namespace
+
+void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
+  auto& session = transaction.get_session<OperationContext>();
+  if (session.consumption.is_reader_expected()) {
+    transaction.return_after_commit(inode.get_resource());
+    transaction.run_after_commit([&session] {
+      handover_count.add();
+      session.consumption.record_early_return();
+    });
+  } else {
+    transaction.run_after_commit([&session] { session.consumption.record_kept_lock(); });
+  }
+}
+
+bool permits_absorption(const Directory& directory) {
+  return (directory.inode.mode & S_ISVTX) == 0 &&
+         !directory.get_session().node.options.optimizations.disables_rename_absorption;
+}
+
+Status remove_overwritten_file(const Directory& directory, HashedName name, Inode& target,
+                               const Inode& source) {
+  Transaction& transaction = directory.get_transaction();
+  TRY(announce_overwrite(directory, name));
+  // Other nodes have used the name, so they will probably need its new file too.
+  if (!transaction.get_guard(target.get_resource()).is_sole_holder()) {
+    transaction.return_after_commit(source.get_resource());
+  }
+  remove_link(transaction, target);
+  return {};
+}
 
 Result<bool> is_ancestor_directory(Transaction& transaction, InodeId ancestor_id,
                                    InodeId directory_id) {
@@ -211,22 +222,17 @@ Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& c
   TRY(check_removal_permission(caller, from.inode, source));
   TRY(check_target(caller, to, source, target, request.mode));
   TRY(move_inode(caller, source, to));
-  if (!is_one_directory) {
+  if (!is_one_directory && !source.id.is_directory &&
+      transaction.get_session().journal->get_dirty_sequence(source.get_resource()) != 0) {
     hand_over_to_consumer(transaction, source);
   }
   if (is_exchange) {
     TRY(move_inode(caller, *target, from));
-  } else if (target) {
-    if (target->id.is_directory) {
-      TRY(require_empty_directory(Directory(transaction, *target)));
-    } else {
-      TRY(announce_overwrite(to, target_name));
-      // Other nodes have used the name, so they will probably need its new file too.
-      if (!transaction.get_guard(target->get_resource()).is_sole_holder()) {
-        transaction.return_after_commit(source.get_resource());
-      }
-    }
+  } else if (target && target->id.is_directory) {
+    TRY(require_empty_directory(Directory(transaction, *target)));
     remove_link(transaction, *target);
+  } else if (target) {
+    TRY(remove_overwritten_file(to, target_name, *target, source));
   }
 
   const auto new_source_entry = is_exchange ? target_entry : std::nullopt;

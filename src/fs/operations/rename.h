@@ -4,7 +4,7 @@
 // locks the moved directory exclusively and the destination's ancestors shared, so of two moves
 // that would together form a cycle, the second sees the first.
 
-#include "fs/transaction/transaction.h"
+#include "fs/directory/directory.h"
 
 namespace tandemfs {
 
@@ -19,6 +19,14 @@ struct RenameRequest {
 
 Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& caller,
                                   const RenameRequest& request);
+
+// Returns the lock of a file that this node has just written, if another is likely to read it next.
+void hand_over_to_consumer(Transaction& transaction, const Inode& inode);
+// Whether a replacement of a file in `directory` may be absorbed (rename_absorption.h).
+bool permits_absorption(const Directory& directory);
+// Removes the link of `target`, whose `name` the caller gives to `source`.
+Status remove_overwritten_file(const Directory& directory, HashedName name, Inode& target,
+                               const Inode& source);
 
 Result<bool> is_ancestor_directory(Transaction& transaction, InodeId ancestor_id,
                                    InodeId directory_id);

@@ -164,6 +164,17 @@ Bytes Ledger::encode_free_queue() const {
   return page.encode();
 }
 
+std::optional<size_t> Ledger::find_staged_orphan(InodeId id) const {
+  const auto found = staged_orphans_.find(id);
+  return found != staged_orphans_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+void Ledger::abandon_staged_orphan(InodeId id) {
+  if (const auto staged = staged_orphans_.extract(id)) {
+    on_orphan_added(staged.mapped(), {get_inode_address(id), id.generation});
+  }
+}
+
 void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
                            const PageWriter& write_page) {
   const size_t orphan_page_count = orphans.get_slot_page_count();
@@ -172,9 +183,15 @@ void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& chan
     orphan_removed.notify_all();
   }
   if (changes.added_orphan) {
-    on_orphan_added(orphans.add_orphan(*changes.added_orphan, write_page), *changes.added_orphan);
+    const size_t page_index = orphans.add_orphan(*changes.added_orphan, write_page);
+    if (changes.is_added_orphan_staged) {
+      staged_orphans_[get_inode_id(*changes.added_orphan)] = page_index;
+    } else {
+      on_orphan_added(page_index, *changes.added_orphan);
+    }
   }
   if (changes.removed_orphan) {
+    staged_orphans_.erase(get_inode_id(changes.removed_orphan->second));
     orphans.remove_orphan(changes.removed_orphan->first, changes.removed_orphan->second,
                           write_page);
     orphan_removed.notify_all();

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 
 #include "base/result.h"
 #include "format/space_pages.h"
@@ -43,6 +44,7 @@ struct LedgerChanges {
   std::vector<Run> freed;
   std::vector<Run> returned;  // Runs of begin_drain that the bitmaps have taken back.
   std::optional<Orphan> added_orphan;
+  bool is_added_orphan_staged = false;                      // See Ledger::find_staged_orphan.
   std::optional<std::pair<size_t, Orphan>> removed_orphan;  // With its page index.
   std::optional<uint64_t> added_overflow_address;  // Of a new overflow page of the orphan table.
 
@@ -112,6 +114,12 @@ class Ledger {
     return orphans.size() + (is_truncation ? 0 : 1) < orphans.get_capacity();
   }
 
+  // A staged orphan is a file that is about to get its first name. on_orphan_added is called for it
+  // only if it is abandoned. Returns the index of its page.
+  std::optional<size_t> find_staged_orphan(InodeId id) const;
+  // Ignores an inode that is not staged.
+  void abandon_staged_orphan(InodeId id);
+
   // Applies a transaction, which has checked the capacities, and emits the changed pages.
   void apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
                      const PageWriter& write_page);
@@ -144,6 +152,7 @@ class Ledger {
   std::vector<Run> claimed_;
   std::vector<Run> queued_;  // Sorted by address.
   std::vector<Run> draining_;
+  std::map<InodeId, size_t> staged_orphans_;
 };
 
 }  // namespace tandemfs

@@ -28,7 +28,7 @@ HandlerResult start_call_handler(FuseAdapter& adapter, Request& request) {
     case FUSE_MKDIR:       return make_directory(adapter, request);
     case FUSE_SYMLINK:     return make_symbolic_link(adapter, request);
     case FUSE_LINK:        return link_inode(adapter, request);
-    case FUSE_IOCTL:       return adapter.rename_channel.serve_ioctl(request);
+    case FUSE_IOCTL:       return adapter.control_channel.serve_ioctl(request);
     case FUSE_SETATTR:     return set_attributes(adapter, request);
     case FUSE_STATFS:      return get_statistics(adapter, request);
     case FUSE_OPENDIR:     return adapter.directory_handlers.open_directory(request);
@@ -80,7 +80,7 @@ bool FuseAdapter::handle_notification(ByteSpan message) {
 }
 
 HandlerResult FuseAdapter::start_handler(Request& request) {
-  if (rename_channel.answer_control_request(request)) {
+  if (control_channel.answer_control_request(request)) {
     return Status();
   }
   switch (request.get_opcode()) {

@@ -7,9 +7,9 @@
 // killed process, because an operation that may have committed cannot answer EINTR.
 
 #include "fuse/handlers/attribute_handlers.h"
+#include "fuse/handlers/control_channel.h"
 #include "fuse/handlers/directory_handlers.h"
 #include "fuse/handlers/lookup_handler.h"
-#include "fuse/handlers/rename_channel.h"
 
 namespace tandemfs {
 
@@ -27,7 +27,7 @@ struct FuseAdapter : MountContext {
   LookupHandler lookup_handler{*this, moved_directories};
   GetattrHandler getattr_handler{*this, moved_directories};
   DirectoryHandlers directory_handlers{*this};
-  RenameChannel rename_channel{file_system, nodes};
+  ControlChannel control_channel{*this};
 };
 
 }  // namespace tandemfs

@@ -6,7 +6,7 @@ namespace tandemfs {
 namespace {
 
 // A file handle of name_to_handle_at is a node ID, so no other mount, earlier or concurrent, may
-// have used the same IDs. The two highest bits belong to RenameChannel.
+// have used the same IDs. The two highest bits belong to ControlChannel.
 NodeId generate_first_node_id() { return kRootNodeId + 1 + (generate_random() >> 3); }
 
 }  // namespace

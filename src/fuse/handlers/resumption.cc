@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "fs/coherence/file_locks.h"
+#include "fuse/handlers/batch_handler.h"
 #include "fuse/handlers/file_handlers.h"
 #include "fuse/handlers/removal_handlers.h"
 #include "fuse/protocol/conversions.h"
@@ -201,6 +202,7 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
     context.nodes.restore_nodes(restored_nodes, max_id + 1);
   }
 
+  answer_interrupted_batches(context.connection, device);
   std::vector<RequestRecord*> committed_removals;
   std::vector<RepeatedRequest> repeated_requests;
   for (RequestRecord* const record : context.connection.list_requests()) {

@@ -18,7 +18,7 @@ struct FuseOptions {
   // a crash.
   Duration unmount_timeout = std::chrono::seconds(10);
   Duration polling_duration{};           // See EventLoop::set_polling_duration.
-  bool serves_rename_ioctl = false;      // See RenameChannel.
+  bool serves_rename_ioctl = false;      // See ControlChannel.
   bool protects_mount_points = false;    // See protect_mount_point.
   std::vector<std::string> mount_flags;  // "ro" and "noexec".
 };

@@ -117,7 +117,7 @@ Status FuseSession::attach_to_device(FileDescriptor device) {
   CHECK(fcntl(device_.get(), F_SETFL, O_NONBLOCK) == 0);
   adapter_->attach_to_mount(device_.get(), mount_root_);
   if (options_.serves_rename_ioctl) {
-    adapter_->rename_channel.enable_ioctl(mount_root_.get_device_number());
+    adapter_->control_channel.enable_ioctls();
   }
   return notifier_.attach_to_session(device_.get());
 }

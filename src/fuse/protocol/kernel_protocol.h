@@ -10,7 +10,7 @@ inline constexpr size_t kMaxFuseWriteBytes = kMebibyte;
 // The kernel refuses a read into less than the largest WRITE request with its headers.
 inline constexpr size_t kRequestBufferBytes = kMaxFuseWriteBytes + kBlockBytes;
 
-// The control files of RenameChannel have no entry in the node table. Their node ID is their
+// The control files of ControlChannel have no entry in the node table. Their node ID is their
 // directory's with this bit.
 inline constexpr uint64_t kControlNodeBit = uint64_t{1} << 63;
 

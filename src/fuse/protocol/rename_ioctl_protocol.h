@@ -1,6 +1,6 @@
 #pragma once
 
-// The interface between the preload library and a node. See fuse/handlers/rename_channel.h.
+// The interface between the preload library and a node. See fuse/handlers/control_channel.h.
 
 #include <sys/ioctl.h>
 

@@ -327,6 +327,18 @@ void ConnectionState::record_end_of_open(const fuse_in_header& answered_request)
   }
 }
 
+RequestRecord* ConnectionState::add_request_part(const fuse_in_header& header,
+                                                 uint32_t part_index) {
+  if (requests_.count_free_slots() <= 2 * kReservedRecordCount) {
+    return nullptr;
+  }
+  return requests_.add_record([&](RequestRecord& record) {
+    new (&record) RequestRecord;
+    record.header = header;
+    record.part_index = part_index;
+  });
+}
+
 void ConnectionState::erase_request(RequestRecord& request) {
   record_end_of_open(request.header);
   if (request.message_offset != MessageStore::kNotStored) {

@@ -59,6 +59,8 @@ struct RequestRecord {
   std::array<uint8_t, 600> body_prefix;
   // Of the whole message in the MessageStore, if the body is longer than that.
   uint32_t message_offset = MessageStore::kNotStored;
+  // Set in a further record for one of a request's concurrent changes. That has no body.
+  std::optional<uint32_t> part_index;
   // These two exclude `change` while its journal_id is not 0.
   Outcome outcome = Outcome::kNoEffect;
   uint64_t written_byte_count = 0;
@@ -103,6 +105,9 @@ class ConnectionState {
   // `record` is that of the request, or null. Returns whether the kernel has accepted the reply.
   bool write_reply(int device, uint64_t request_id, RequestRecord* record, int error,
                    ByteSpan body = {});
+  // The caller must pass the record to erase_request, after the reply. Returns null if records are
+  // short.
+  RequestRecord* add_request_part(const fuse_in_header& header, uint32_t part_index);
   void erase_request(RequestRecord& request);
 
   // Follows the creation of `node`, and each change of its name.

@@ -37,7 +37,9 @@ void check_temporary_name(const FileLife& file, Verdict& verdict) {
   const auto report = [&](const char* rule, const char* description) {
     verdict.add_violation(rule, description + describe_file(file));
   };
-  if (file.write == nullptr) {
+  if (rename != nullptr && rename->source == kByPut && !is_present) {
+    ++verdict.counts["puts"];
+  } else if (file.write == nullptr) {
     report("temporary-name", "nobody created this file");
   } else if (is_present && rename != nullptr && is_published) {
     report("temporary-name", "a renamed file still has its old name");

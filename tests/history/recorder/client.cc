@@ -8,6 +8,7 @@
 #include "bench/message.h"
 #include "bench/posix.h"
 #include "history/recorder/layout.h"
+#include "library/tandemfs.h"
 
 namespace tandemfs::history {
 namespace {
@@ -26,6 +27,14 @@ Record make_observation(const Record& listing, Record observation) {
   observation.start = listing.start;
   observation.duration_us = listing.duration_us;
   return observation;
+}
+
+Status put_file(const std::string& path, ByteSpan body) {
+  const size_t name_offset = path.rfind('/') + 1;
+  const File directory = TRY(File::open(path.substr(0, name_offset), O_PATH));
+  return bench::check_call(tandemfs_put(directory.get_descriptor(), &path[name_offset], body.data(),
+                                        body.size(), 0644, 0),
+                           "tandemfs_put", path);
 }
 
 }  // namespace
@@ -85,6 +94,20 @@ void Client::deliver_file(const DeliveryOptions& options) {
   const uint64_t file_id = make_file_id(log_.get_node(), log_index);
   const std::string path = get_temporary_path(file_id);
   const ByteSpan body = bench::encode_message(kRunId, file_id, get_file_size(file_id), buffer_);
+  const uint64_t key = options.group_key == options.kOwnGroup ? file_id : options.group_key;
+  if (options.method == Method::kPut) {
+    if (options.publication_tick != 0) {
+      sleep_until_tick(options.publication_tick);
+    }
+    record_call(log_index,
+                {.kind = Kind::kDeliver,
+                 .source = kByPut,
+                 .target = options.name,
+                 .key = key,
+                 .value = file_id},
+                [&](Record&) { return put_file(get_name_path(key, options.name), body); });
+    return;
+  }
   std::optional<File> file;
   const auto write_file = [&](Record& record) -> Status {
     file.emplace(TRY(File::open(path, O_WRONLY | O_CREAT | O_EXCL)));
@@ -114,7 +137,6 @@ void Client::deliver_file(const DeliveryOptions& options) {
     is_successful = false;
   }
   if (is_successful && options.method != Method::kLeaveInTemporary) {
-    const uint64_t key = options.group_key == options.kOwnGroup ? file_id : options.group_key;
     const bool use_link = options.method == Method::kLink;
     const auto publish_file = use_link ? bench::link_file : bench::rename_file;
     if (options.publication_tick != 0) {

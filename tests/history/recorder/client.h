@@ -14,7 +14,7 @@
 namespace tandemfs::history {
 
 struct DeliveryOptions {
-  enum class Method { kRename, kLink, kLeaveInTemporary };
+  enum class Method { kRename, kLink, kPut, kLeaveInTemporary };
 
   Method method = Method::kRename;
   bool use_fsync = true;

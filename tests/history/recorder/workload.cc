@@ -84,7 +84,9 @@ class RandomStep {
   bool draw_percent(uint64_t percent) { return draw_below(100) < percent; }
 
   DeliveryOptions draw_delivery(uint64_t group_key, uint8_t name) {
-    return {.method = draw_percent(25) ? Method::kLink : Method::kRename,
+    return {.method = draw_percent(25)   ? Method::kLink
+                      : draw_percent(25) ? Method::kPut
+                                         : Method::kRename,
             .use_fsync = draw_percent(60),
             .keep_open = draw_percent(20),
             .write_gap = draw_delay(random_),
@@ -196,8 +198,10 @@ void run_locked_step(Client& client, std::mt19937_64& random) {
 
 void run_racing_rename(Client& client, std::mt19937_64& random) {
   if (random() % 3 != 0) {
-    client.deliver_file(
-        {.use_fsync = random() % 2 == 0, .publication_tick = kTick, .group_key = 0});
+    client.deliver_file({.method = random() % 4 == 0 ? Method::kPut : Method::kRename,
+                         .use_fsync = random() % 2 == 0,
+                         .publication_tick = kTick,
+                         .group_key = 0});
     return;
   }
   // Other nodes can observe this source, unlike a temporary name.

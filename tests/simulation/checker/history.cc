@@ -49,6 +49,10 @@ std::string describe_call(const History& history, const Operation& operation) {
                                     "exchange"}[static_cast<size_t>(operation.rename_mode)],
                          get_path(),
                          describe_path(operation.target_directory, operation.target_name));
+    case OperationType::kPut:
+      return fmt::format("put{} {} as #{} with {} bytes",
+                         operation.rename_mode == RenameMode::kNoReplace ? "_noreplace" : "",
+                         get_path(), operation.file, operation.length);
     case OperationType::kWrite:
       return fmt::format("write #{} fd{} {}+{}", operation.file, operation.get_descriptor(),
                          operation.is_append ? "end" : std::to_string(operation.offset),
@@ -88,7 +92,7 @@ std::string describe_result(const History& history, const Operation& operation) 
                        attributes.mode, attributes.modification_time_ns);
   }
   std::string text = "ok";
-  if (operation.type == OperationType::kRename) {
+  if (operation.type == OperationType::kRename || operation.type == OperationType::kPut) {
     text += fmt::format(" source inode {} target inode {}{}", operation.renamed.source.number,
                         operation.renamed.target.value_or(InodeId()).number,
                         operation.renamed.is_absorbed ? " absorbed" : "");

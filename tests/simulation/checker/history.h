@@ -44,6 +44,7 @@ enum class OperationType : uint8_t {
   kUnlink,
   kRemoveDirectory,
   kRename,
+  kPut,  // Both of its paths are the target.
   kWrite,
   kTruncate,
   kChangeMode,

@@ -67,6 +67,7 @@ class OperationCheck {
   // The inode is unlinked and its node was fenced for too long.
   bool is_reference_lost() {
     const bool is_new_file = operation_.type == OperationType::kCreate ||
+                             operation_.type == OperationType::kPut ||
                              operation_.type == OperationType::kOpenOrCreate;
     const auto is_freed = [&](FileTag file) {
       return file != kNoFile && is_unlinked(file) &&
@@ -133,16 +134,20 @@ class OperationCheck {
     fails_with(EEXIST, [&] { return get_entry() != kNoFile; });
   }
 
+  void add_file(ContentId content) {
+    set_entry(operation_.directory, operation_.name, operation_.file);
+    set(Field::kIsCreated, operation_.file, 1);
+    set(Field::kLinkCount, operation_.file, 1);
+    set(Field::kPermissions, operation_.file, operation_.permissions);
+    set(Field::kContent, operation_.file, content);
+  }
+
   bool apply_create() {
     check_name_is_free();
     if (is_decided()) {
       return false;
     }
-    set_entry(operation_.directory, operation_.name, operation_.file);
-    set(Field::kIsCreated, operation_.file, 1);
-    set(Field::kLinkCount, operation_.file, 1);
-    set(Field::kPermissions, operation_.file, operation_.permissions);
-    set(Field::kContent, operation_.file, 0);
+    add_file(/*content=*/0);
     return matches_attributes(operation_.file);
   }
 
@@ -276,6 +281,23 @@ class OperationCheck {
     return check_rename_result(source, target);
   }
 
+  bool apply_put() {
+    const FileTag target = get(Field::kEntry, operation_.directory, operation_.name);
+    if (operation_.rename_mode == RenameMode::kNoReplace) {
+      check_name_is_free();
+    }
+    fails_with(ENOENT, [&] { return is_unlinked(operation_.directory); });
+    check_removable(target, /*expects_directory=*/false);
+    if (is_decided()) {
+      return false;
+    }
+    add_file(model_.contents_.write(0, 0, operation_.length, operation_.data_seed));
+    if (target != kNoFile) {
+      change_link_count(target, -1);
+    }
+    return check_rename_result(operation_.file, target);
+  }
+
   // A write may be short only if the volume is full.
   bool apply_write() {
     const uint64_t offset = operation_.is_append ? get_size(operation_.file) : operation_.offset;
@@ -334,6 +356,8 @@ class OperationCheck {
         return apply_remove();
       case OperationType::kRename:
         return apply_rename();
+      case OperationType::kPut:
+        return apply_put();
       case OperationType::kWrite:
         return get(Field::kIsCreated, file) != 0 && apply_write();
       case OperationType::kTruncate:

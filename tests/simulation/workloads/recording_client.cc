@@ -164,6 +164,30 @@ Task<bool> RecordingClient::rename(Path source, Path target, RenameMode mode, Ha
                                           target.directory->id, target.name, mode));
 }
 
+Task<bool> RecordingClient::put(Path path, uint64_t length, RenameMode mode) {
+  Operation operation = make_operation(OperationType::kPut, nullptr, path);
+  operation.file = history_.allocate_tag(false);
+  operation.target_directory = operation.directory;
+  operation.target_name = operation.name;
+  operation.rename_mode = mode;
+  operation.permissions = kInitialPermissions;
+  operation.length = length;
+  operation.data_seed = static_cast<uint32_t>(generate_random());
+  const Bytes data = generate_data(operation.data_seed, length);
+  const Credentials creator{.gid = operation.file};
+  const PutRequest request{path.directory->id, path.name, kInitialPermissions,
+                           mode == RenameMode::kReplace};
+  // Short parts make a staged file overlap with faults, although it is small.
+  const FileSystem::PartReader read_part = [&](uint64_t offset) -> Task<Result<ByteSpan>> {
+    co_return ByteSpan(data).subspan(offset, std::min(length - offset, 1 + length / 3));
+  };
+  const size_t index = record_invocation(std::move(operation));
+  Task<Result<RenameResult>> call =
+      generate_random() % 3 == 0 ? file_system_.put_in_parts(creator, request, length, read_part)
+                                 : file_system_.put(creator, request, data);
+  co_return record_return(index, co_await call);
+}
+
 Task<std::optional<Attributes>> RecordingClient::get_attributes(Handle inode) {
   const size_t index = record_invocation(make_operation(OperationType::kGetAttributes, inode));
   const Result<Attributes> result = co_await file_system_.get_attributes(inode->id);

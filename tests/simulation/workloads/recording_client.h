@@ -51,6 +51,8 @@ class RecordingClient {
   // `source_file` is the caller's reference to the source, if it has one.
   Task<bool> rename(Path source, Path target, RenameMode mode = RenameMode::kReplace,
                     Handle source_file = nullptr);
+  // Stores a new file with `length` bytes. `mode` is not kExchange.
+  Task<bool> put(Path path, uint64_t length, RenameMode mode);
 
   Task<std::optional<Attributes>> get_attributes(Handle inode);
   Task<> change_mode(Handle inode, uint32_t permissions);

@@ -1,15 +1,15 @@
-#include "fuse/handlers/rename_channel.h"
+#include "fuse/handlers/control_channel.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/fuse.h>
 
 #include <cstdio>
 #include <cstring>
 
 #include "base/counter.h"
-#include "fs/inode/permissions.h"
-#include "fuse/handlers/credentials.h"
-#include "fuse/process/caller_mounts.h"
+#include "fuse/handlers/batch_handler.h"
+#include "fuse/protocol/batch_ioctl_protocol.h"
 #include "fuse/protocol/kernel_protocol.h"
 
 namespace tandemfs {
@@ -22,7 +22,7 @@ Counter ioctl_rename_count("fuse.ioctl_renames");
 Counter declined_rename_count("fuse.declined_ioctl_renames");
 
 bool is_control_directory(NodeId node) {
-  return (node & kControlNodeBit) != 0 && (node & RenameChannel::kControlDirectoryBit) != 0;
+  return (node & kControlNodeBit) != 0 && (node & ControlChannel::kControlDirectoryBit) != 0;
 }
 
 fuse_attr make_control_attributes(const fuse_in_header& request, NodeId node) {
@@ -60,11 +60,11 @@ std::string_view get_name(const char (&name)[NAME_MAX + 1]) {
 
 }  // namespace
 
-bool RenameChannel::answer_control_request(Request& request) {
+bool ControlChannel::answer_control_request(Request& request) {
   const fuse_in_header& header = request.get_header();
   if (header.opcode == FUSE_LOOKUP) {
     if ((header.nodeid & kControlNodeBit) == 0) {
-      const bool is_control = mount_device_ && request.get_name() == kControlDirectoryName;
+      const bool is_control = is_enabled_ && request.get_name() == kControlDirectoryName;
       if (is_control) {
         reply_with_control_entry(request, header.nodeid | kControlNodeBit | kControlDirectoryBit);
       }
@@ -107,23 +107,32 @@ bool RenameChannel::answer_control_request(Request& request) {
   return true;
 }
 
-Task<Status> RenameChannel::serve_ioctl(Request& request) {
+HandlerResult ControlChannel::serve_ioctl(Request& request) {
   const NodeId control = request.get_node_id();
-  const std::optional<RenameIoctl> input =
-      ByteReader(request.get_payload<fuse_ioctl_in>()).read_struct<RenameIoctl>();
-  if ((control & kControlNodeBit) == 0 ||
-      request.get_argument<fuse_ioctl_in>().cmd != kRenameIoctlCommand || !input) {
-    co_return make_error(ENOTTY);
+  const uint32_t command = request.get_argument<fuse_ioctl_in>().cmd;
+  // A control file can outlive a restart that has disabled the ioctls.
+  if (is_enabled_ && (control & kControlNodeBit) != 0) {
+    if (command == kRenameIoctlCommand) {
+      return serve_rename(request);
+    }
+    const KernelNode* const directory = context_.nodes.find_node(control & ~kControlNodeBit);
+    if (directory != nullptr && command == make_batch_ioctl_command(_IOC_SIZE(command))) {
+      return serve_batch(context_, size_limits_, request, directory->inode);
+    }
   }
-  const RenameIoctl& arguments = *input;
-  const pid_t thread_id = request.get_thread_id();
-  const Credentials caller = get_credentials(request, /*checked_inodes=*/{});
+  return Status(make_error(ENOTTY));
+}
+
+Task<Status> ControlChannel::serve_rename(Request& request) {
+  const NodeId control = request.get_node_id();
+  const auto arguments =
+      *ByteReader(request.get_payload<fuse_ioctl_in>()).read_struct<RenameIoctl>();
   const EntryName source{control & ~kControlNodeBit, get_name(arguments.source_name)};
   const EntryName target{arguments.target_control_number, get_name(arguments.target_name)};
   for (const NodeId directory : {source.parent, target.parent}) {
     // RELEASE is asynchronous, so the kernel may already have forgotten a closed file's directory.
-    if (!open_controls_.contains({thread_id, caller.uid, directory}) ||
-        nodes_.find_node(directory) == nullptr) {
+    if (!open_controls_.contains({request.get_thread_id(), request.get_header().uid, directory}) ||
+        context_.nodes.find_node(directory) == nullptr) {
       co_return make_error(EBADF);
     }
   }
@@ -131,34 +140,40 @@ Task<Status> RenameChannel::serve_ioctl(Request& request) {
     co_return make_error(EINVAL);
   }
   const RenameMode mode = arguments.flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace;
-  const RenameIoctlResult result =
-      CO_TRY(co_await try_rename(thread_id, caller, source, target, mode));
+  ControlCaller caller(context_, request);
+  const RenameIoctlResult result = CO_TRY(co_await try_rename(caller, source, target, mode));
   (result == kRenamed ? ioctl_rename_count : declined_rename_count).add();
   co_return request.reply_with_struct(fuse_ioctl_out{.result = result});
 }
 
-Task<Result<RenameIoctlResult>> RenameChannel::try_rename(pid_t thread_id, Credentials caller,
-                                                          EntryName source, EntryName target,
-                                                          RenameMode mode) {
-  if (!has_single_uncovered_mount(thread_id, *mount_device_) ||
-      (caller.uid == 0 && !find_root_capability(caller, CAP_FOWNER).value_or(false))) {
+Task<Result<RenameIoctlResult>> ControlChannel::try_rename(ControlCaller& control_caller,
+                                                           EntryName source, EntryName target,
+                                                           RenameMode mode) {
+  // Two directories can be on two mounts, between which a rename fails with EXDEV.
+  if ((source.parent != target.parent && control_caller.may_see_other_mounts()) ||
+      !control_caller.has_assumed_capabilities({CAP_FOWNER})) {
     co_return kNeedsSystemCall;
   }
-  const InodeId source_directory = nodes_.get_node(source.parent).inode;
-  const InodeId target_directory = nodes_.get_node(target.parent).inode;
+  const Credentials& caller = control_caller.get_credentials();
+  const InodeId source_directory = context_.get_inode(source.parent);
+  const InodeId target_directory = context_.get_inode(target.parent);
   const Result<Attributes> file =
-      co_await file_system_.lookup(caller, source_directory, source.name);
+      co_await context_.file_system.lookup(caller, source_directory, source.name);
   if (!file) {
     // The system call checks both directories before it looks for the source.
-    CO_TRY(co_await file_system_.check_access(caller, target_directory, X_OK));
+    CO_TRY(co_await context_.file_system.check_access(caller, target_directory, X_OK));
     co_return tl::unexpected(file.error());
   }
-  file_system_.drop_references(file->id, 1);
+  context_.file_system.drop_references(file->id, 1);
   if (!S_ISREG(file->mode) && !S_ISLNK(file->mode)) {
     co_return kNeedsSystemCall;
   }
-  CO_TRY(co_await file_system_.rename(caller, source_directory, source.name, target_directory,
-                                      target.name, mode));
+  const Result<RenameResult> result = co_await context_.file_system.rename(
+      caller, source_directory, source.name, target_directory, target.name, mode);
+  if (!result && result.error().code == EBUSY) {  // A name may be a mount point.
+    co_return kNeedsSystemCall;
+  }
+  CO_TRY(result);
   co_return kRenamed;
 }
 

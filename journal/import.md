@@ -1,0 +1,23 @@
+# Import
+
+## Problem
+
+`rsync` copied 44 files a second: each file takes six or more durable calls, one after the other. 300 million files would take 79 days.
+
+## Decisions
+
+| Question | Choice | Rejected, not built |
+| --- | --- | --- |
+| Small files | Batches of puts with their attributes, so a file takes one transaction and shares its flush | More threads on system calls: the kernel serializes the creations of one directory |
+| Sparse, special and large files | A temporary name that is derived from the final one, so the next run removes a leftover | Holes in the request: such files are rare in mail |
+| The unit of work | The next 128 names of a directory, on a stack | A whole directory: one of 2 million entries would have one thread |
+| What has changed | The status, and the copy's change time, which alone shows a new extended attribute | A state file: it would have 300 million entries, and nodes would have to share it |
+| Hard links | One more name in a directory of the destination, keyed by the source's inode number, size and change time | A table in memory: it has no bound, and is lost to later runs and other nodes |
+| Several nodes | Each walks all directories, and copies the files of those whose path has its hash | By file name: all nodes would contend for every directory |
+
+Users own the directories of both trees, and the import runs as root. So every entry is opened with `O_PATH | O_NOFOLLOW`, and used only through that descriptor.
+
+## Wrong guesses
+
+Two `thread_local` arrays of 64 KiB for extended attributes made every server fail with "cannot serve metrics". Thread-local storage is part of each thread's stack, and the metrics
+server starts its threads with a small one.

@@ -1,0 +1,243 @@
+// `tandemfs import`, compared with a description of each tree that the test makes itself.
+
+#include <fmt/format.h>
+#include <sys/sysmacros.h>
+#include <sys/xattr.h>
+
+#include <map>
+
+#include "cluster/local_cluster.h"
+#include "format/acl.h"
+
+namespace tandemfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr uint64_t kSparseFileBytes = 20 * kMebibyte;
+
+void set_xattr(const Path& path, const char* name, const std::string& value) {
+  ASSERT_EQ(get_errno(lsetxattr(path.c_str(), name, value.data(), value.size(), 0)), 0) << path;
+}
+
+std::string describe_entry(const Path& path) {
+  const struct stat status = get_status(path);
+  std::string text = fmt::format("{:o} {}:{} {} {}", status.st_mode, status.st_uid, status.st_gid,
+                                 get_modification_time_ns(path), status.st_rdev);
+  for (const char* name :
+       {"user.key", "trusted.key", "system.posix_acl_access", "system.posix_acl_default"}) {
+    std::string value(100, '\0');
+    value.resize(std::max<ssize_t>(lgetxattr(path.c_str(), name, value.data(), value.size()), 0));
+    text += fmt::format(" {:?}", value);
+  }
+  if (!S_ISDIR(status.st_mode)) {
+    const std::string content = S_ISREG(status.st_mode)   ? read_file(path)
+                                : S_ISLNK(status.st_mode) ? fs::read_symlink(path).string()
+                                                          : "";
+    text += fmt::format(" {} links, {} bytes, hash {}", status.st_nlink, content.size(),
+                        std::hash<std::string>()(content));
+  }
+  return text;
+}
+
+std::map<Path, std::string> describe_tree(const Path& base) {
+  std::map<Path, std::string> entries = {{".", describe_entry(base)}};
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(base)) {
+    const Path& path = entry.path();
+    entries[path.lexically_relative(base)] = describe_entry(path);
+  }
+  return entries;
+}
+
+class ImportTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2, .lock_server_count = 1, .serves_rename_ioctl = true});
+    fs::create_directory(source);
+  }
+
+  void create_mailboxes(int mailbox_count, int message_count) const {
+    for (int mailbox = 0; mailbox < mailbox_count; ++mailbox) {
+      const Path directory = source / fmt::format("user{}/cur", mailbox);
+      fs::create_directories(directory);
+      for (int message = 0; message < message_count; ++message) {
+        const Path path = directory / std::to_string(message);
+        write_file(path, generate_data(message % 100 == 50 ? 400'000 : 37 * message, message));
+        ASSERT_EQ(chown(path.c_str(), 1000 + mailbox, 2000), 0);
+      }
+      ASSERT_EQ(chown(directory.c_str(), 1000 + mailbox, 2000), 0);
+    }
+  }
+
+  void create_unusual_files() const {
+    const std::string acl = encode_acl(
+        {{ACL_USER_OBJ, 7}, {ACL_USER, 6, 77}, {ACL_GROUP_OBJ, 5}, {ACL_MASK, 7}, {ACL_OTHER, 0}});
+    const Path directory = source / "un\nusual";
+    fs::create_directories(directory / "empty");
+    write_file(directory / "plain", "plain");
+    write_file(directory / "acl", "acl");
+    write_file(directory / "set-id", "program");
+    write_file(directory / "large", generate_data(5'000'000, 1));
+    const FileDescriptor sparse = open_file(directory / "sparse", O_CREAT | O_WRONLY);
+    write_range(sparse, kSparseFileBytes / 2, "middle");
+    ASSERT_EQ(ftruncate(sparse.get(), kSparseFileBytes), 0);
+    fs::create_symlink("/absent", directory / "symlink");
+    ASSERT_EQ(mkfifo((directory / "fifo").c_str(), 0640), 0);
+    ASSERT_EQ(mknod((directory / "device").c_str(), S_IFCHR | 0600, makedev(1, 3)), 0);
+    for (const char* name : {"set-id", "large", "symlink", "fifo"}) {
+      ASSERT_EQ(lchown((directory / name).c_str(), 55, 66), 0);
+      set_xattr(directory / name, "trusted.key", name);
+    }
+    ASSERT_EQ(chmod((directory / "set-id").c_str(), 06555), 0);
+    set_xattr(directory / "acl", "system.posix_acl_access", acl);
+    set_xattr(directory / "acl", "user.key", "value");
+    set_xattr(directory, "system.posix_acl_default", acl);
+    for (int index = 0; index < 8; ++index) {
+      fs::create_directory(source / fmt::format("links{}", index));
+      for (const char* name : {"set-id", "large", "fifo"}) {
+        fs::create_hard_link(directory / name, source / fmt::format("links{}", index) / name);
+      }
+    }
+    ASSERT_EQ(chmod(directory.c_str(), 03751), 0);
+  }
+
+  CommandLine make_import_command(CommandLine options = {}, size_t node = 0) const {
+    options.insert(options.begin(), {"import", source, get_mount(node) / "copy", "--threads", "8"});
+    return make_tandemfs_command(options);
+  }
+
+  std::string run_import(const CommandLine& options = {}) const {
+    return run_checked_command(make_import_command(options)).output;
+  }
+
+  const Path source = get_directory() / "source";
+  const Path copy = get_mount(1) / "copy";
+};
+
+TEST_F(ImportTest, CopyHasEveryProperty) {
+  create_mailboxes(3, 300);
+  create_unusual_files();
+  EXPECT_THAT(run_import(), HasSubstr("932 files copied, 0 unchanged, 0 errors"));
+  EXPECT_EQ(describe_tree(copy), describe_tree(source));
+  EXPECT_LT(get_status(copy / "un\nusual/sparse").st_blocks, 100);
+  EXPECT_TRUE(fs::equivalent(copy / "links0/large", copy / "links7/large"));
+  EXPECT_GE(query_counter("node-0", "fuse.batch_operations"), 900);
+  EXPECT_EQ(query_counter("node-0", "fuse.declined_batch_operations"), 0);
+  EXPECT_THAT(run_import({"--verify"}), HasSubstr("932 files are equal, 0 errors"));
+}
+
+TEST_F(ImportTest, RepeatedImportCopiesOnlyWhatHasChanged) {
+  create_mailboxes(2, 20);
+  create_unusual_files();
+  run_import();
+  EXPECT_THAT(run_import(), HasSubstr("0 files copied, 72 unchanged, 0 errors"));
+  EXPECT_EQ(describe_tree(copy), describe_tree(source));
+
+  usleep(20'000);  // The source's change time can lag the clock by a tick.
+  write_file(source / "user0/cur/1", std::string(37, 'x'));
+  write_file(source / "user0/cur/new", "new");
+  set_xattr(source / "user1/cur/2", "user.key", "value");
+  write_file(source / "un\nusual/plain", "inherits no ACL");
+  fs::create_hard_link(source / "links0/set-id", source / "user1/set-id");
+  EXPECT_THAT(run_import(), HasSubstr("14 files copied, 60 unchanged, 0 errors"));
+  EXPECT_EQ(describe_tree(copy), describe_tree(source));
+}
+
+TEST_F(ImportTest, VerificationNamesEachDifference) {
+  create_mailboxes(1, 10);
+  run_import();
+  const struct stat status = get_status(copy / "user0/cur/1");
+  write_range(open_file(copy / "user0/cur/1", O_WRONLY), 3, "xy");
+  const timespec times[] = {status.st_atim, status.st_mtim};
+  ASSERT_EQ(utimensat(AT_FDCWD, (copy / "user0/cur/1").c_str(), times, 0), 0);
+  set_xattr(copy / "user0/cur/2", "user.key", "value");
+  ASSERT_EQ(chmod((copy / "user0/cur/3").c_str(), 0), 0);
+  fs::remove(copy / "user0/cur/4");
+  const auto expected_tree = describe_tree(copy);
+  const ProcessResult result = run_command(make_import_command({"--verify"}));
+  EXPECT_EQ(result.exit_code, 1);
+  for (const char* text : {"1\": the copy has other content", "2\": the copy has other extended",
+                           "3\": the copy has another type, mode", "4\": open: No such file",
+                           "6 files are equal, 5 errors"}) {
+    EXPECT_THAT(result.error_output + result.output, HasSubstr(text));
+  }
+  EXPECT_EQ(describe_tree(copy), expected_tree);
+}
+
+TEST_F(ImportTest, KilledImportLeavesNoPartialFileAndResumes) {
+  create_mailboxes(20, 150);
+  create_unusual_files();
+  const auto expected_tree = describe_tree(source);
+  Subprocess import(make_import_command());
+  while (query_counter("node-0", "fuse.batch_operations") < 300) {
+  }
+  import.send_signal(SIGKILL);
+  EXPECT_NE(import.wait_for_exit().exit_code, 0);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(copy)) {
+    const Path& path = entry.path();
+    if (const auto expected = expected_tree.find(path.lexically_relative(copy));
+        expected != expected_tree.end() && fs::is_regular_file(fs::symlink_status(path))) {
+      EXPECT_TRUE(read_file(path) == read_file(source / expected->first)) << path;
+    }
+  }
+  EXPECT_THAT(run_import(), testing::Not(HasSubstr(" 0 unchanged")));
+  EXPECT_EQ(describe_tree(copy), expected_tree);
+}
+
+TEST_F(ImportTest, NodesShareOneTree) {
+  create_mailboxes(12, 30);
+  create_unusual_files();
+  std::array<uint64_t, 2> copied_counts{};
+  run_in_parallel(2, [&](size_t node) {
+    const CommandLine command =
+        make_import_command({"--shares", "2", "--share-index", std::to_string(node)}, node);
+    copied_counts[node] = std::stoul(run_checked_command(command).output);
+  });
+  EXPECT_EQ(copied_counts[0] + copied_counts[1], 392);
+  EXPECT_THAT(copied_counts, testing::Each(testing::Gt(0)));
+  EXPECT_TRUE(fs::equivalent(copy / "links0/large", copy / "links7/large"));
+  EXPECT_THAT(run_import(), HasSubstr("0 files copied, 392 unchanged"));
+  EXPECT_EQ(describe_tree(copy), describe_tree(source));
+}
+
+TEST_F(ImportTest, UnreadableFileIsReportedAndTheRestIsCopied) {
+  fs::create_directory(source / "closed");
+  for (const char* name : {"first", "secret", "third"}) {
+    write_file(source / name, name);
+  }
+  fs::permissions(source / "secret", fs::perms::none);
+  fs::permissions(source / "closed", fs::perms::none);
+  CommandLine command = make_import_command();
+  command.insert(command.begin(), {"setpriv", "--bounding-set=-dac_override,-dac_read_search"});
+  const ProcessResult result = run_command(command);
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.error_output, HasSubstr("secret\": open: Permission denied"));
+  EXPECT_THAT(result.error_output, HasSubstr("closed\": opendir: Permission denied"));
+  EXPECT_THAT(list_names(copy), testing::ElementsAre("closed", "first", "third"));
+}
+
+TEST_F(ImportTest, SymbolicLinkInTheDestinationIsNotFollowed) {
+  create_mailboxes(1, 2);
+  fs::create_directory(copy);
+  fs::create_directory(get_directory() / "outside");
+  fs::create_symlink(get_directory() / "outside", copy / "user0");
+  EXPECT_THAT(run_command(make_import_command()).error_output,
+              HasSubstr("user0\": open: Not a directory"));
+  EXPECT_TRUE(fs::is_empty(get_directory() / "outside"));
+}
+
+TEST_F(ImportTest, InvalidArgumentsChangeNothing) {
+  const auto get_output = [](const CommandLine& arguments) {
+    return run_command(make_tandemfs_command(arguments)).error_output;
+  };
+  EXPECT_THAT(get_output({"import", source, source / "inner/"}), HasSubstr("contains the other"));
+  EXPECT_THAT(get_output({"import", source / "absent", copy}), HasSubstr("No such file"));
+  EXPECT_THAT(get_output({"import", source, copy, "--shares", "2", "--share-index", "2"}),
+              HasSubstr("less than"));
+  EXPECT_TRUE(fs::is_empty(source));
+  EXPECT_FALSE(fs::exists(copy));
+}
+
+}  // namespace
+}  // namespace tandemfs
