@@ -103,6 +103,19 @@ class NbdClient final : public BlockClient {
     co_return Status();
   }
 
+  Task<Status> hold_writes(Duration timeout) override {
+    CO_TRY(co_await execute(nbd::kHoldWrites, 0, timeout.count(), 0));
+    co_return Status();
+  }
+
+  Task<Result<bool>> release_writes() override {
+    const Result<Bytes> reply = co_await execute(nbd::kReleaseWrites, 0, 0, 0);
+    if (!reply && reply.error().code != nbd::kErrorMismatch) {
+      co_return tl::unexpected(reply.error());
+    }
+    co_return reply.has_value();
+  }
+
   Task<Status> register_writer(Registration registration) override {
     const nbd::RegistrationPayload payload{registration.boot_id, registration.slot,
                                            registration.generation};
@@ -317,7 +330,8 @@ class NbdClient final : public BlockClient {
   // Returns the error for the caller as a value, and one that fails the client as an error.
   static Result<Error> classify_error(const nbd::Request& request, uint32_t wire_error) {
     const int code = static_cast<int>(wire_error);
-    if (request.command == nbd::kCompareAndWrite && wire_error == nbd::kErrorMismatch) {
+    if ((request.command == nbd::kCompareAndWrite || request.command == nbd::kReleaseWrites) &&
+        wire_error == nbd::kErrorMismatch) {
       return Error{code};
     }
     if (request.command == nbd::kRegister) {

@@ -56,6 +56,11 @@ class BlockClient : public BlockDevice {
   virtual Task<Result<bool>> compare_and_write(uint64_t offset, ByteSpan expected,
                                                ByteSpan replacement, Durability durability) = 0;
 
+  // Returns once the image and its log have stopped changing, for at most `timeout`; see WriteHold.
+  virtual Task<Status> hold_writes(Duration timeout) = 0;
+  // Returns false if the hold had expired.
+  virtual Task<Result<bool>> release_writes() = 0;
+
   // Waits until the client has failed and returns the cause.
   virtual Task<Error> wait_for_failure() = 0;
 

@@ -65,7 +65,7 @@ Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice
     co_return;
   }
 
-  ServerSession session(*stream, device, registry_, fence_store_, confirmer,
+  ServerSession session(*stream, device, registry_, fence_store_, confirmer, settings_.write_hold,
                         settings_.flush_latency);
   co_await session.serve_requests();
 }

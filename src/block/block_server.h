@@ -10,6 +10,8 @@
 
 namespace tandemfs {
 
+class WriteHold;
+
 struct BlockServerSettings {
   // The least time from the arrival of a durable write or a flush to its reply.
   Duration flush_latency{};
@@ -19,6 +21,7 @@ struct BlockServerSettings {
   uint32_t max_connection_count = 4 * kRegistrationSlotCount;
   // Optional. Called once, on any thread, before the first node can write.
   std::function<void()> on_first_node_fence;
+  WriteHold* write_hold = nullptr;  // Optional. The gate of the files below the device.
 };
 
 // One boot of the block server. It must outlive the tasks that it returns.

@@ -11,6 +11,7 @@
 #include "block/storage/log_file.h"
 #include "block/storage/loop_device.h"
 #include "block/storage/volume_ownership.h"
+#include "block/write_hold.h"
 #include "net/tcp.h"
 
 namespace tandemfs {
@@ -144,7 +145,8 @@ class ThreadedImageServer final : public ImageServer {
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), *fence_store_,
                                       {.flush_latency = options.flush_latency,
-                                       .on_first_node_fence = [this] { record_first_use(); }}));
+                                       .on_first_node_fence = [this] { record_first_use(); },
+                                       .write_hold = write_hold_.get()}));
     if (!boot_id_path_.empty()) {
       progress_thread_ = std::jthread(std::bind_front(&ThreadedImageServer::record_progress, this),
                                       options.progress_interval);
@@ -227,8 +229,10 @@ class ThreadedImageServer final : public ImageServer {
     } else {
       TRY(recover_image(*image_));
     }
+    write_hold_ = std::make_unique<WriteHold>(ownership_->get_lease());
+    image_->set_write_gate(write_hold_.get());
     if (log_) {
-      log_->set_write_gate(&ownership_->get_lease());
+      log_->set_write_gate(write_hold_.get());
     }
     store_ = TRY(ImageStore::create(*image_, log_.get(), get_store_options(options)));
     return {};
@@ -292,6 +296,7 @@ class ThreadedImageServer final : public ImageServer {
     progress_thread_ = {};
   }
 
+  std::unique_ptr<WriteHold> write_hold_;
   std::unique_ptr<File> image_;
   std::unique_ptr<VolumeOwnership> ownership_;  // Null if the image holds no volume.
   std::filesystem::path boot_id_path_;

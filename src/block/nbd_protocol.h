@@ -77,6 +77,8 @@ enum Command : uint16_t {
   kWriteBatch = 0x7405,  // The offset field is the segment count.
   kExtend = 0x7410,
   kAllocate = 0x7411,
+  kHoldWrites = 0x7412,
+  kReleaseWrites = 0x7413,
 };
 
 // Each value equals the Linux errno of the same meaning.
@@ -86,7 +88,7 @@ enum ErrorCode : uint32_t {
   kErrorIo = 5,
   kErrorInvalid = 22,
   kErrorNoSpace = 28,
-  kErrorMismatch = 84,  // Extension: compare-and-write found other bytes.
+  kErrorMismatch = 84,  // Extension: compare-and-write found other bytes, or a hold expired.
   kErrorStale = 116,    // Extension: the registration is not current.
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "block/write_hold.h"
 #include "runtime/latency_histogram.h"
 
 namespace tandemfs {
@@ -180,6 +181,13 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
       co_return co_await extend(operation);
     case nbd::kAllocate:
       co_return co_await allocate_range(operation);
+    case nbd::kHoldWrites:
+      co_return co_await hold_writes(request.offset);
+    case nbd::kReleaseWrites:
+      if (write_hold_ == nullptr || !write_hold_->end_hold(hold_id_)) {
+        co_return make_error(nbd::kErrorMismatch);
+      }
+      co_return Bytes();
     case nbd::kWrite:
     case nbd::kTrim:
     case nbd::kCompareAndWrite:
@@ -254,6 +262,15 @@ Task<Result<Bytes>> ServerSession::allocate_range(const Operation& operation) {
     co_return make_error(code == ENOSPC ? nbd::kErrorNoSpace : nbd::kErrorInvalid);
   }
   CO_TRY(report_device_error(status, request));
+  co_return Bytes();
+}
+
+Task<Result<Bytes>> ServerSession::hold_writes(uint64_t timeout_ns) {
+  if (write_hold_ == nullptr || std::cmp_greater(timeout_ns, Duration(kMaxWriteHold).count())) {
+    co_return make_error(nbd::kErrorInvalid);
+  }
+  spdlog::info("{} holds all writes", stream_.get_peer_name());
+  hold_id_ = co_await write_hold_->start_hold(Duration(timeout_ns));
   co_return Bytes();
 }
 

@@ -15,16 +15,19 @@
 
 namespace tandemfs {
 
+class WriteHold;
+
 class ServerSession {
  public:
   ServerSession(Stream& stream, BlockDevice& device, WriteRegistry& registry,
-                const FenceStore& fence_store, OwnershipConfirmer* confirmer,
+                const FenceStore& fence_store, OwnershipConfirmer* confirmer, WriteHold* write_hold,
                 Duration flush_latency)
       : stream_(stream),
         device_(device),
         registry_(registry),
         fence_store_(fence_store),
         confirmer_(confirmer),
+        write_hold_(write_hold),
         flush_latency_(flush_latency) {}
 
   // Returns when the connection has closed and its requests have completed.
@@ -47,6 +50,7 @@ class ServerSession {
   Task<Result<Bytes>> fence(uint64_t slot);
   Task<Result<Bytes>> allocate_range(const Operation& operation);
   Task<Result<Bytes>> extend(const Operation& operation);
+  Task<Result<Bytes>> hold_writes(uint64_t timeout_ns);
   Task<Status> modify(const Operation& operation);
   Task<Result<Bytes>> write_batch(const Operation& operation);
 
@@ -60,7 +64,9 @@ class ServerSession {
   WriteRegistry& registry_;
   const FenceStore& fence_store_;
   OwnershipConfirmer* const confirmer_;  // Null if no other host can take the volume over.
+  WriteHold* const write_hold_;          // Null if the server cannot hold writes.
   const Duration flush_latency_;
+  uint64_t hold_id_ = 0;
   std::optional<Registration> registration_;
   bool is_closed_ = false;
   uint32_t requests_in_flight_ = 0;
