@@ -43,13 +43,13 @@ Extent clip_extent(const Extent& extent, uint64_t first_block, uint64_t end_bloc
   return part;
 }
 
-void clip_extents(std::vector<Extent>& extents, uint64_t first_block, uint64_t end_block) {
+void clip_extents(ExtentList& extents, uint64_t first_block, uint64_t end_block) {
   for (Extent& extent : extents) {
     if (extent.file_block < first_block || extent.get_end_block() > end_block) {
       extent = clip_extent(extent, first_block, end_block);
     }
   }
-  std::erase_if(extents, [](const Extent& extent) { return extent.block_count == 0; });
+  erase_if(extents, [](const Extent& extent) { return extent.block_count == 0; });
 }
 
 uint64_t get_max_end_block(const Extent& extent) {
@@ -79,13 +79,12 @@ void append_extents(Bytes& image, std::span<const Extent> entries) {
   }
 }
 
-std::optional<std::vector<Extent>> decode_extents(ByteSpan bytes, size_t capacity_bytes) {
-  std::vector<Extent> entries;
+bool decode_extents(ByteSpan bytes, size_t capacity_bytes, ExtentList& entries) {
   entries.reserve(bytes.size() / (Extent::kHeaderBytes + sizeof(BlockChecksum)));
   while (!bytes.empty()) {
     const auto header = ByteReader(bytes).read_struct<ExtentHeader>();
     if (!header) {
-      return std::nullopt;
+      return false;
     }
     bytes = bytes.subspan(sizeof(ExtentHeader));
     Extent& entry = entries.emplace_back(
@@ -95,7 +94,7 @@ std::optional<std::vector<Extent>> decode_extents(ByteSpan bytes, size_t capacit
     if (entry.get_entry_bytes() > capacity_bytes || checksum_bytes > bytes.size() ||
         entry.get_end_block() < entry.file_block ||
         entry.get_end_block() > get_max_end_block(entry)) {
-      return std::nullopt;
+      return false;
     }
     capacity_bytes -= entry.get_entry_bytes();
     entry.checksums.resize(checksum_count);
@@ -103,7 +102,7 @@ std::optional<std::vector<Extent>> decode_extents(ByteSpan bytes, size_t capacit
                       reinterpret_cast<uint8_t*>(entry.checksums.data()));
     bytes = bytes.subspan(checksum_bytes);
   }
-  return entries;
+  return true;
 }
 
 }  // namespace tandemfs

@@ -3,8 +3,7 @@
 // The entries of an extent tree, and the pages that hold them. The checksums of a file's blocks
 // follow their extent in the same page, so they need no I/O of their own and commit with it.
 
-#include <boost/container/small_vector.hpp>
-
+#include "base/small_vector.h"
 #include "format/page.h"
 
 namespace tandemfs {
@@ -46,6 +45,9 @@ struct Extent {
   }
 };
 
+// A small file has one extent.
+using ExtentList = SmallVector<Extent, 1>;
+
 size_t sum_entry_bytes(std::span<const Extent> entries);
 // How many of the first `entries` fit in `capacity_bytes`.
 size_t count_fitting_entries(std::span<const Extent> entries, size_t capacity_bytes);
@@ -53,7 +55,7 @@ size_t count_fitting_entries(std::span<const Extent> entries, size_t capacity_by
 // Returns the part of `extent` within [first_block, end_block), which may have no block.
 Extent clip_extent(const Extent& extent, uint64_t first_block, uint64_t end_block);
 // Clips each of `extents`, and removes the empty ones.
-void clip_extents(std::vector<Extent>& extents, uint64_t first_block, uint64_t end_block);
+void clip_extents(ExtentList& extents, uint64_t first_block, uint64_t end_block);
 
 // The first file block that an entry with the start and the flags of `extent` cannot include.
 uint64_t get_max_end_block(const Extent& extent);
@@ -62,8 +64,8 @@ uint64_t get_max_end_block(const Extent& extent);
 bool try_merge_extents(Extent& extent, const Extent& next);
 
 void append_extents(Bytes& image, std::span<const Extent> entries);
-// Returns nullopt if `bytes` is malformed, or if the entries exceed `capacity_bytes`.
-std::optional<std::vector<Extent>> decode_extents(ByteSpan bytes, size_t capacity_bytes);
+// Appends to `entries`. Returns false if `bytes` is malformed or exceeds `capacity_bytes`.
+bool decode_extents(ByteSpan bytes, size_t capacity_bytes, ExtentList& entries);
 
 // Like Page, for items of variable length.
 template <PageType kPageType, PackedStruct FieldsType>
@@ -73,7 +75,7 @@ struct ExtentPage : FieldsType {
   static constexpr size_t kCapacityBytes =
       get_page_bytes(kType) - sizeof(PageHeader) - sizeof(Fields);
 
-  std::vector<Extent> items;
+  ExtentList items;
 
   // Returns an unsealed image.
   Bytes encode() const {
@@ -87,19 +89,23 @@ struct ExtentPage : FieldsType {
     return image;
   }
 
-  // Returns nullopt if `image` has another type or malformed items.
+  // Requires empty `items`. Returns false if `image` has another type or malformed items.
+  bool decode_from(ByteSpan image) {
+    constexpr size_t kFixedBytes = sizeof(PageHeader) + sizeof(Fields);
+    if (image.size() < kFixedBytes || get_page_header(image).type != kType) {
+      return false;
+    }
+    std::memcpy(static_cast<Fields*>(this), &image[sizeof(PageHeader)], sizeof(Fields));
+    return image.size() == kFixedBytes ||
+           decode_extents(image.subspan(kFixedBytes), kCapacityBytes, items);
+  }
+
   static std::optional<ExtentPage> decode(ByteSpan image) {
-    ByteReader reader(image);
-    const auto header = reader.read_struct<PageHeader>();
-    const auto fields = reader.read_struct<Fields>();
-    if (!header || !fields || header->type != kType) {
-      return std::nullopt;
+    std::optional<ExtentPage> page(std::in_place);
+    if (!page->decode_from(image)) {
+      page.reset();
     }
-    auto entries = decode_extents(reader.get_remaining(), kCapacityBytes);
-    if (!entries) {
-      return std::nullopt;
-    }
-    return ExtentPage{*fields, std::move(*entries)};
+    return page;
   }
 };
 

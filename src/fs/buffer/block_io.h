@@ -9,7 +9,7 @@
 namespace tandemfs {
 
 // The disk address of each block of a buffer; 0 for a block that is not transferred.
-using BlockAddresses = std::vector<uint64_t>;
+using BlockAddresses = SmallVector<uint64_t, 17>;  // An unaligned 64 KiB.
 
 // `extents` lie within the file blocks [first_block, end_block), which the result covers.
 BlockAddresses list_block_addresses(std::span<const Extent> extents, uint64_t first_block,

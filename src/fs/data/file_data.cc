@@ -20,8 +20,6 @@ Counter deferred_truncation_count("fs.deferred_truncations");
 // Up to this size, new data is durable in one flush time, at the cost of being written twice.
 constexpr uint64_t kMaxJournaledHoleBytes = 64 * kKibibyte + kBlockBytes;
 
-using Extents = std::vector<Extent>;
-
 // A write of whole blocks, and what must be durable before its transaction commits.
 struct StagedWrite {
   uint64_t byte_count = 0;
@@ -46,19 +44,19 @@ struct StagedWrite {
 
 // The blocks of a range of a file.
 struct Allocation {
-  Extents old_extents;  // Mapped, and clipped to the range.
-  Extents new_extents;  // Not mapped yet. They fill the holes, and have no flags.
+  ExtentList old_extents;  // Mapped, and clipped to the range.
+  ExtentList new_extents;  // Not mapped yet. They fill the holes, and have no flags.
   uint64_t end_block = 0;
 };
 
-Result<Extents> find_clipped_extents(Transaction& transaction, const Inode& inode,
-                                     uint64_t first_block, uint64_t end_block) {
-  Extents extents = TRY(find_extents(transaction, inode, first_block, end_block));
+Result<ExtentList> find_clipped_extents(Transaction& transaction, const Inode& inode,
+                                        uint64_t first_block, uint64_t end_block) {
+  ExtentList extents = TRY(find_extents(transaction, inode, first_block, end_block));
   clip_extents(extents, first_block, end_block);
   return extents;
 }
 
-uint64_t count_written_blocks(const Extents& extents) {
+uint64_t count_written_blocks(const ExtentList& extents) {
   uint64_t block_count = 0;
   for (const Extent& extent : extents) {
     block_count += extent.is_unwritten() ? 0 : extent.block_count;
@@ -94,14 +92,14 @@ Task<Status> finish_truncation(AllocationContext& session, InodeId id) {
 }
 
 // Allocates blocks for the holes between `old_extents`. Shortens the range if space is short.
-Result<Allocation> allocate_holes(Transaction& transaction, Extents old_extents,
+Result<Allocation> allocate_holes(Transaction& transaction, ExtentList old_extents,
                                   uint64_t first_block, uint64_t end_block) {
   uint64_t hole_count = end_block - first_block;
   for (const Extent& extent : old_extents) {
     hole_count -= extent.block_count;
   }
   uint64_t unit_count = TRY(transaction.claim_units(ChunkKind::kData, hole_count));
-  Extents new_extents;
+  ExtentList new_extents;
   uint64_t block = first_block;
   for (auto next = old_extents.begin(); block < end_block;) {
     const uint64_t hole_end_block = next == old_extents.end() ? end_block : next->file_block;
@@ -122,9 +120,9 @@ Result<Allocation> allocate_holes(Transaction& transaction, Extents old_extents,
 }
 
 // Returns the written blocks among `extents` of which a write of [offset, end_offset) keeps bytes.
-Extents list_partial_blocks(const Inode& inode, const Extents& extents, uint64_t offset,
-                            uint64_t end_offset) {
-  Extents blocks;
+ExtentList list_partial_blocks(const Inode& inode, const ExtentList& extents, uint64_t offset,
+                               uint64_t end_offset) {
+  ExtentList blocks;
   const auto add_block = [&](const Extent& extent, uint64_t file_block) {
     Extent block = clip_extent(extent, file_block, file_block + 1);
     if (block.block_count > 0 && !block.is_unwritten() &&
@@ -144,7 +142,7 @@ Extents list_partial_blocks(const Inode& inode, const Extents& extents, uint64_t
 // Completes the first and last block of a write with their verified content, which `old_extents`
 // map. Updates the inode's legacy checksum.
 Result<StagedWrite> pad_to_blocks(Transaction& transaction, Inode& inode,
-                                  const Extents& old_extents, uint64_t offset, ByteSpan data) {
+                                  const ExtentList& old_extents, uint64_t offset, ByteSpan data) {
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
   StagedWrite write{.byte_count = data.size(),
@@ -152,7 +150,7 @@ Result<StagedWrite> pad_to_blocks(Transaction& transaction, Inode& inode,
                     .blocks = data,
                     .first_checksummed_block = first_block,
                     .end_checksummed_block = end_block};
-  const Extents partial_blocks =
+  const ExtentList partial_blocks =
       list_partial_blocks(inode, old_extents, offset, offset + data.size());
   const auto toggle_legacy_shares = [&] {
     for (const Extent& block : partial_blocks) {
@@ -223,7 +221,7 @@ Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocatio
       allocation.new_extents.push_back(extent);
     }
   }
-  std::erase_if(allocation.old_extents, std::mem_fn(&Extent::is_unwritten));
+  erase_if(allocation.old_extents, std::mem_fn(&Extent::is_unwritten));
   if (has_unwritten_blocks) {
     // They may be written in place, and are live data until the record that made them unwritten is
     // durable.
@@ -243,7 +241,7 @@ Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocatio
     write.direct_addresses = std::move(new_addresses);
     allocation.new_extents.clear();
   }
-  for (const Extents* extents : {&allocation.old_extents, &allocation.new_extents}) {
+  for (const ExtentList* extents : {&allocation.old_extents, &allocation.new_extents}) {
     for (const Extent& extent : *extents) {
       for (uint64_t index = 0; index < extent.block_count; ++index) {
         journal_block(transaction, inode, extent.address + index * kBlockBytes,
@@ -255,8 +253,8 @@ Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocatio
 }
 
 // For an atomic write whose overwritten blocks a small journal cannot hold. It replaces them.
-Result<StagedWrite> stage_replacement(Transaction& transaction, Inode& inode, Extents old_extents,
-                                      uint64_t offset, ByteSpan data) {
+Result<StagedWrite> stage_replacement(Transaction& transaction, Inode& inode,
+                                      ExtentList old_extents, uint64_t offset, ByteSpan data) {
   StagedWrite write = TRY(pad_to_blocks(transaction, inode, old_extents, offset, data));
   const uint64_t end_block = write.get_end_block();
   const uint64_t reached_block =
@@ -279,7 +277,7 @@ Result<StagedWrite> stage_file_data(Transaction& transaction, Inode& inode, uint
   auto& session = transaction.get_session<AllocationContext>();
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
-  Extents old_extents = TRY(find_clipped_extents(transaction, inode, first_block, end_block));
+  ExtentList old_extents = TRY(find_clipped_extents(transaction, inode, first_block, end_block));
   if (const uint64_t max_bytes = session.superblock.get_max_write_bytes();
       data.size() > max_bytes && count_written_blocks(old_extents) * kBlockBytes > max_bytes) {
     return stage_replacement(transaction, inode, std::move(old_extents), offset, data);
@@ -366,7 +364,7 @@ Status zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
 
 Result<uint64_t> preallocate_blocks(Transaction& transaction, Inode& inode, uint64_t first_block,
                                     uint64_t end_block) {
-  Extents old_extents = TRY(find_clipped_extents(transaction, inode, first_block, end_block));
+  ExtentList old_extents = TRY(find_clipped_extents(transaction, inode, first_block, end_block));
   Allocation allocation =
       TRY(allocate_holes(transaction, std::move(old_extents), first_block, end_block));
   for (Extent& extent : allocation.new_extents) {

@@ -80,7 +80,7 @@ Result<BlockRange> map_block_range(Transaction& transaction, const Inode& inode,
     range.legacy_checksum = inode.get_legacy_checksum();
   }
   range.extents = TRY(find_extents(transaction, inode, range.first_block, range.end_block));
-  std::erase_if(range.extents, std::mem_fn(&Extent::is_unwritten));
+  erase_if(range.extents, std::mem_fn(&Extent::is_unwritten));
   clip_extents(range.extents, range.first_block, range.end_block);
   return range;
 }

@@ -11,7 +11,7 @@ struct BlockRange {
   InodeId inode;
   uint64_t first_block = 0;
   uint64_t end_block = 0;
-  std::vector<Extent> extents;  // Written ones, within the range. Other blocks read as zeros.
+  ExtentList extents;  // Written ones, within the range. Other blocks read as zeros.
   std::optional<uint64_t> legacy_checksum;  // Set if the range is the whole file.
 };
 

@@ -19,7 +19,7 @@ constexpr size_t kMaxFreedExtentCount =
 // then still permits a hole there, and sequential writes to those blocks.
 constexpr size_t kSpareBytes = 2 * Extent::kHeaderBytes;
 
-using Entries = std::vector<Extent>;
+using Entries = ExtentList;
 
 // The index of the entry whose subtree covers `file_block`.
 size_t find_child(const Entries& entries, uint64_t file_block) {

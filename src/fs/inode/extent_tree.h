@@ -13,9 +13,8 @@ inline constexpr size_t kExtentsPerSearch = 256;
 
 // Returns, in order, the extents that overlap the file blocks [first_block, end_block), or the
 // first `max_count` of them.
-Result<std::vector<Extent>> find_extents(Transaction& transaction, const Inode& inode,
-                                         uint64_t first_block, uint64_t end_block,
-                                         size_t max_count = SIZE_MAX);
+Result<ExtentList> find_extents(Transaction& transaction, const Inode& inode, uint64_t first_block,
+                                uint64_t end_block, size_t max_count = SIZE_MAX);
 
 // These two divide `extent` into entries that lie within the checksum groups.
 

@@ -5,14 +5,13 @@
 namespace tandemfs {
 namespace {
 
-// Returns nullopt unless `image` is an inode of the class that `id` names.
-std::optional<Inode> decode_inode(ByteSpan image, InodeId id) {
-  auto page = InodePage::decode(image);
-  if (!page || S_ISDIR(page->mode) != id.is_directory) {
-    return std::nullopt;
+// Returns false unless `image` is an inode of the class that `id` names.
+bool decode_inode(ByteSpan image, InodeId id, Inode& inode) {
+  if (!inode.decode_from(image) || S_ISDIR(inode.mode) != id.is_directory) {
+    return false;
   }
-  id.generation = page->generation;
-  return Inode{std::move(*page), id};
+  inode.id = {id.number, inode.generation, id.is_directory};
+  return true;
 }
 
 Result<ByteSpan> read_inode_image(Transaction& transaction, InodeId id, LockMode mode) {
@@ -22,6 +21,9 @@ Result<ByteSpan> read_inode_image(Transaction& transaction, InodeId id, LockMode
 }
 
 Status load_acls(Transaction& transaction, Inode& inode) {
+  if ((inode.flags & kInodeFlagHasAcl) == 0) {
+    return {};
+  }
   const Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   extract_acls(inode, xattrs);
   return {};
@@ -36,24 +38,18 @@ tl::unexpected<Error> report_freed_inode(NodeContext& node, InodeId id) {
   return make_error(ESTALE);
 }
 
-}  // namespace
-
-Result<Inode> load_inode(Transaction& transaction, InodeId id, LockMode mode) {
+Status read_inode(Transaction& transaction, InodeId id, LockMode mode, Inode& inode) {
   NodeContext& node = transaction.get_session().node;
   const ByteSpan image = TRY(read_inode_image(transaction, id, mode));
-  auto inode = decode_inode(image, id);
-  if (inode && inode->id == id) {
-    if (!is_valid_inode(node.superblock, *inode)) {
+  if (decode_inode(image, id, inode) && inode.id == id) {
+    if (!is_valid_inode(node.superblock, inode)) {
       return report_corrupt_page(get_inode_address(id));
     }
     // A node that rejoins may still have it open.
-    if (inode->link_count == 0 && inode->change_time_ns == kFreeingChangeTimeNs) {
+    if (inode.link_count == 0 && inode.change_time_ns == kFreeingChangeTimeNs) {
       return report_freed_inode(node, id);
     }
-    if ((inode->flags & kInodeFlagHasAcl) != 0) {
-      TRY(load_acls(transaction, *inode));
-    }
-    return std::move(*inode);
+    return load_acls(transaction, inode);
   }
   // A freed inode's chunk may since hold anything. That needs a lost or missing reference.
   const bool is_protected =
@@ -64,19 +60,35 @@ Result<Inode> load_inode(Transaction& transaction, InodeId id, LockMode mode) {
   return report_freed_inode(node, id);
 }
 
+Status read_linked_inode(Transaction& transaction, InodeId id, LockMode mode, Inode& inode) {
+  const ByteSpan image = TRY(read_inode_image(transaction, id, mode));
+  if (!decode_inode(image, id, inode) || inode.link_count == 0 ||
+      !is_valid_inode(transaction.get_session().superblock, inode)) {
+    return report_corrupt_page(get_inode_address(id));
+  }
+  return load_acls(transaction, inode);
+}
+
+// Decodes into the caller's result, because an Inode is expensive to move.
+template <auto kRead>
+[[gnu::flatten]] Result<Inode> load_in_place(Transaction& transaction, InodeId id, LockMode mode) {
+  Result<Inode> inode(tl::in_place);
+  if (Status status = kRead(transaction, id, mode, *inode); !status) {
+    inode = tl::unexpected(std::move(status.error()));
+  }
+  return inode;
+}
+
+}  // namespace
+
+Result<Inode> load_inode(Transaction& transaction, InodeId id, LockMode mode) {
+  return load_in_place<read_inode>(transaction, id, mode);
+}
+
 Result<Inode> load_linked_inode(Transaction& transaction, uint64_t address, bool is_directory,
                                 LockMode mode) {
-  const InodeId id{.number = address / kSectorBytes, .is_directory = is_directory};
-  const ByteSpan image = TRY(read_inode_image(transaction, id, mode));
-  auto inode = decode_inode(image, id);
-  if (!inode || inode->link_count == 0 ||
-      !is_valid_inode(transaction.get_session().superblock, *inode)) {
-    return report_corrupt_page(address);
-  }
-  if ((inode->flags & kInodeFlagHasAcl) != 0) {
-    TRY(load_acls(transaction, *inode));
-  }
-  return std::move(*inode);
+  return load_in_place<read_linked_inode>(
+      transaction, {.number = address / kSectorBytes, .is_directory = is_directory}, mode);
 }
 
 }  // namespace tandemfs

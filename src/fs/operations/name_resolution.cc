@@ -12,23 +12,27 @@ Status validate_name(std::string_view name) {
   if (name.size() > kMaxNameBytes) {
     return make_error(ENAMETOOLONG);
   }
-  if (name.empty() || name == "." || name == ".." ||
-      name.find_first_of(std::string_view("/\0", 2)) != std::string_view::npos) {
+  if (name.empty() || name == "." || name == ".." || name.find('/') != std::string_view::npos ||
+      name.find('\0') != std::string_view::npos) {
     return make_error(EINVAL);
   }
   return {};
+}
+
+Status check_search(const Credentials& caller, const Inode& directory, std::string_view name) {
+  TRY(check_permission(caller, directory, X_OK));
+  return directory.link_count == 0 ? make_error(ENOENT) : validate_name(name);
 }
 
 }  // namespace
 
 Result<Directory> open_parent(Transaction& transaction, const Credentials& caller, InodeId id,
                               std::string_view name) {
-  Directory directory = TRY(Directory::open(transaction, id));
-  TRY(check_permission(caller, directory.inode, X_OK));
-  if (directory.inode.link_count == 0) {
-    return make_error(ENOENT);
+  Result<Directory> directory = Directory::open(transaction, id);
+  if (Status status = directory ? check_search(caller, directory->inode, name) : Status();
+      !status) {
+    directory = tl::unexpected(std::move(status.error()));
   }
-  TRY(validate_name(name));
   return directory;
 }
 

@@ -31,6 +31,25 @@ Task<> watch_contention(const LockGuard& guard, bool& is_contended, WaitQueue& w
   waiters.notify_all();
 }
 
+// Waits for the next change of the reservation after which `condition` holds. Each delivery makes
+// two changes, and few need anything.
+auto wait_for_change(Ledger& ledger, auto condition, Instant deadline = Instant::max()) {
+  return ledger.reservation_changed.wait_for_condition(
+      [condition, has_changed = false]() mutable {
+        return std::exchange(has_changed, true) && condition();
+      },
+      deadline);
+}
+
+// The lock of the inode that the ledger will supply after `index` others.
+ResourceId get_upcoming_inode(const Ledger& ledger, uint64_t index) {
+  auto run = ledger.get_available_runs(ChunkKind::kInodes).begin();
+  for (; index >= run->unit_count; ++run) {
+    index -= run->unit_count;
+  }
+  return make_resource(ResourceClass::kFile, run->address + index * kSectorBytes);
+}
+
 }  // namespace
 
 SpaceManager::SpaceManager(OperationContext& session, LockGuard space_guard)
@@ -94,7 +113,12 @@ Task<bool> SpaceManager::serve_while_uncontended(const LockGuard& guard) {
       co_return false;
     }
     if (ledger_.claim_requests.empty() && deadline > get_time()) {
-      co_await ledger_.reservation_changed.wait_until(deadline);
+      const auto has_work = [&] {
+        return is_contended || !ledger_.claim_requests.empty() ||
+               std::ranges::any_of(kUnitKinds,
+                                   [this](ChunkKind kind) { return may_need_maintenance(kind); });
+      };
+      co_await wait_for_change(ledger_, has_work, deadline);
     }
   }
 }
@@ -230,12 +254,20 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
   co_return true;
 }
 
+bool SpaceManager::may_need_maintenance(ChunkKind kind) const {
+  const KindState& state = kinds_[kind];
+  const uint64_t available_count = ledger_.get_available_unit_count(kind);
+  // An idle kind has no deadline, and gets one when it has units again.
+  return state.is_idle ? available_count > 0 : 2 * available_count < state.target_unit_count;
+}
+
 Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
   KindState& state = kinds_[kind];
   const Instant now = get_time();
   const uint64_t available_count = ledger_.get_available_unit_count(kind);
   const Instant idle_time = ledger_.claim_times[kind] + kIdleTimeout;
-  if (now >= idle_time) {
+  state.is_idle = now >= idle_time;
+  if (state.is_idle) {
     state.target_unit_count = 0;
     if (available_count > 0) {
       co_await service_.release_reservation(kind);
@@ -252,24 +284,19 @@ Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
 }
 
 Task<> SpaceManager::prefetch_inode_locks() {
-  const std::vector<Run>& runs = ledger_.get_available_runs(ChunkKind::kInodes);
-  std::vector<ResourceId> upcoming;
+  const auto count_upcoming = [this] {
+    return std::min(ledger_.get_available_unit_count(ChunkKind::kInodes), kPrefetchedInodeCount);
+  };
+  // Requests a batch once half of the previous one has been used.
+  const auto needs_batch = [&] {
+    const uint64_t count = count_upcoming();
+    return count > 0 && session_.locks->get_cached_mode(get_upcoming_inode(ledger_, count / 2)) !=
+                            LockMode::kExclusive;
+  };
   for (;;) {
-    co_await ledger_.reservation_changed.wait();
-    upcoming.clear();
-    for (const Run& run : runs) {
-      for (uint64_t address = run.address;
-           address < run.get_end() && upcoming.size() < kPrefetchedInodeCount;
-           address += kSectorBytes) {
-        upcoming.push_back(make_resource(ResourceClass::kFile, address));
-      }
-    }
-    // Requests a batch once half of the previous one has been used.
-    if (!upcoming.empty() &&
-        session_.locks->get_cached_mode(upcoming[upcoming.size() / 2]) != LockMode::kExclusive) {
-      for (const ResourceId resource : upcoming) {
-        session_.locks->prefetch(resource, LockMode::kExclusive);
-      }
+    co_await wait_for_change(ledger_, needs_batch);
+    for (uint64_t index = 0; index < count_upcoming(); ++index) {
+      session_.locks->prefetch(get_upcoming_inode(ledger_, index), LockMode::kExclusive);
     }
   }
 }

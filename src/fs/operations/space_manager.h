@@ -35,6 +35,7 @@ class SpaceManager {
     Instant refill_time;
     Instant search_time;        // Of the last search for contiguous space.
     Instant next_attempt_time;  // Of a refill that nobody waits for.
+    bool is_idle = false;       // At the last maintain_kind.
   };
 
   Task<> manage_reservation(LockGuard guard);
@@ -55,6 +56,7 @@ class SpaceManager {
   Task<> make_room_in_reservation(ChunkKind kind);
   // Refills or releases one kind. Returns when it needs attention next.
   Task<Instant> maintain_kind(ChunkKind kind);
+  bool may_need_maintenance(ChunkKind kind) const;
   void reset_targets();
   Task<> prefetch_inode_locks();
 

@@ -15,7 +15,7 @@ class BlockUses {
   void add_live_page(ByteSpan image) {
     const PageHeader header = get_page_header(image);
     add_use({header.address, 1, *get_required_chunk_kind(header.type)}, header.version);
-    std::vector<Extent> extents;
+    ExtentList extents;
     if (auto inode = InodePage::decode(image); inode && inode->extent_depth == 0) {
       extents = std::move(inode->items);
     } else if (auto node = ExtentNodePage::decode(image); node && node->depth == 0) {

@@ -15,9 +15,9 @@ uint64_t count_blocks(std::span<const Extent> extents) {
   return block_count;
 }
 
-std::vector<Extent> merge_extents(std::vector<Extent> extents) {
+ExtentList merge_extents(ExtentList extents) {
   std::ranges::sort(extents, {}, &Extent::file_block);
-  std::vector<Extent> merged;
+  ExtentList merged;
   for (const Extent& extent : extents) {
     if (merged.empty() || !try_merge_extents(merged.back(), extent)) {
       merged.push_back(extent);
@@ -74,7 +74,7 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     file.lost_block_count = stated_block_count - std::min(stated_block_count, kept_count);
   }
   if (context_.should_verify_data) {
-    std::vector<Extent> extents = file.extents;
+    ExtentList extents = file.extents;
     extents.insert(extents.end(), file.shared_extents.begin(), file.shared_extents.end());
     const bool is_data_intact = co_await verifier_.verify_file(address, file.inode, extents);
     is_intact &= is_data_intact;
@@ -165,8 +165,8 @@ Task<Result<bool>> FileRepairer::read_subtree(uint64_t owner_address,
   co_return true;
 }
 
-Task<Result<std::vector<Extent>>> FileRepairer::read_surviving_extents(uint64_t owner_address) {
-  std::vector<Extent> extents;
+Task<Result<ExtentList>> FileRepairer::read_surviving_extents(uint64_t owner_address) {
+  ExtentList extents;
   for (const PageSummary& page : pages_.get_owned_pages(owner_address)) {
     if (page.type == PageType::kExtentNode && page.is_leaf) {
       const auto node = CO_TRY(co_await context_.read_valid_page<ExtentNodePage>(page.address));
@@ -220,7 +220,7 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
 // lost blocks of a sparse file cannot be told from its holes.
 void FileRepairer::replace_lost_blocks(DamagedFile& file) {
   const uint64_t end_block = divide_rounding_up(file.inode.size, kBlockBytes);
-  std::vector<Extent> kept = merge_extents(file.extents);
+  ExtentList kept = merge_extents(file.extents);
   clip_extents(kept, 0, end_block);
   if (end_block - count_blocks(kept) > file.lost_block_count) {
     return;
@@ -260,7 +260,7 @@ Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
   inode.unreported_node_count = 0;
   for (inode.extent_depth = 0; sum_entry_bytes(inode.items) > InodePage::kCapacityBytes;
        ++inode.extent_depth) {
-    const std::vector<Extent> level = std::exchange(inode.items, {});
+    const ExtentList level = std::exchange(inode.items, {});
     for (std::span rest = level; !rest.empty();) {
       const auto items = rest.first(count_fitting_entries(rest, ExtentNodePage::kCapacityBytes));
       const uint64_t address = CO_TRY(space_.allocate_unit(ChunkKind::kPages));

@@ -11,8 +11,8 @@ namespace tandemfs {
 struct DamagedFile {
   uint64_t address = 0;
   InodePage inode;
-  std::vector<Extent> extents;         // Claimed.
-  std::vector<Extent> shared_extents;  // Single blocks that another file has claimed.
+  ExtentList extents;         // Claimed.
+  ExtentList shared_extents;  // Single blocks that another file has claimed.
   bool has_lost_data = false;
   // At least the number of data blocks whose extents are lost.
   uint64_t lost_block_count = 0;
@@ -35,7 +35,7 @@ class FileRepairer {
 
  private:
   struct ExtentTree {
-    std::vector<Extent> extents;
+    ExtentList extents;
     std::vector<uint64_t> node_addresses;
   };
 
@@ -48,7 +48,7 @@ class FileRepairer {
 
   // Returns the address of the newest one above `version`, or 0.
   uint64_t find_newer_detached_page(uint64_t owner_address, uint64_t version, PageType type) const;
-  Task<Result<std::vector<Extent>>> read_surviving_extents(uint64_t owner_address);
+  Task<Result<ExtentList>> read_surviving_extents(uint64_t owner_address);
 
   RepairContext& context_;
   SpaceRebuilder& space_;

@@ -27,7 +27,7 @@ PageSummary summarize_page(ByteSpan image) {
 }
 
 void collect_references(ByteSpan image, std::set<uint64_t>& addresses) {
-  std::vector<Extent> children;
+  ExtentList children;
   if (const auto inode = InodePage::decode(image)) {
     addresses.insert({inode->xattr_address, inode->directory_root_address});
     if (inode->extent_depth > 0) {

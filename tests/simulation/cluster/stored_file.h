@@ -16,7 +16,7 @@ class StoredFile {
   bool damage_block(uint64_t file_block) {
     bool is_written = false;
     auto inode = read_page<InodePage>(inode_address_);
-    edit_leaves(inode.items, inode.extent_depth, [&](const std::vector<Extent>& extents) {
+    edit_leaves(inode.items, inode.extent_depth, [&](const ExtentList& extents) {
       for (const Extent& extent : extents) {
         const Extent block = clip_extent(extent, file_block, file_block + 1);
         if (block.block_count > 0 && !block.is_unwritten()) {
@@ -33,7 +33,7 @@ class StoredFile {
   // Gives the file the layout of format 2. No node may have it cached.
   void remove_block_checksums(bool has_legacy_checksum) {
     auto inode = read_page<InodePage>(inode_address_);
-    edit_leaves(inode.items, inode.extent_depth, [&](std::vector<Extent>& extents) {
+    edit_leaves(inode.items, inode.extent_depth, [&](ExtentList& extents) {
       for (Extent& extent : std::exchange(extents, {})) {
         for (size_t index = 0; index < extent.checksums.size(); ++index) {
           inode.legacy_checksum ^=
@@ -52,8 +52,8 @@ class StoredFile {
   }
 
  private:
-  void edit_leaves(std::vector<Extent>& entries, uint64_t depth,
-                   const std::function<void(std::vector<Extent>&)>& edit) {
+  void edit_leaves(ExtentList& entries, uint64_t depth,
+                   const std::function<void(ExtentList&)>& edit) {
     if (depth == 0) {
       edit(entries);
       return;

@@ -85,7 +85,7 @@ struct SampleVolume : TestVolume {
     return get_unit_address(chunk, kind, first_unit);
   }
 
-  void write_file(uint64_t address, uint32_t link_count, const std::vector<Extent>& extents) {
+  void write_file(uint64_t address, uint32_t link_count, const ExtentList& extents) {
     InodePage inode{{.generation = kGeneration, .mode = S_IFREG | 0644, .link_count = link_count},
                     extents};
     for (const Extent& extent : extents) {
@@ -96,7 +96,7 @@ struct SampleVolume : TestVolume {
   }
 
   void write_sparse_file() {
-    const std::vector<Extent> extents = {
+    const ExtentList extents = {
         {0, allocate(ChunkKind::kData), 1},
         add_checksums({10, allocate(ChunkKind::kData), 1}, Bytes(kBlockBytes))};
     write_file(sparse, 1, extents);

@@ -83,7 +83,7 @@ TEST_F(LostWriteTest, BlocksOfALostExtentNodeDoNotReadAsZeros) {
   const std::string content(8 * kMebibyte, 'x');
   const InodeId file = create_file(0, root, "file", content);
   stop_cleanly();
-  const std::vector<Extent> leaves = edit_page<InodePage>(get_address("/file")).items;
+  const ExtentList leaves = edit_page<InodePage>(get_address("/file")).items;
   zero_page({.address = leaves.at(1).address, .type = PageType::kExtentNode});
   repair_and_read_tree();
   EXPECT_THAT(changes, HasSubstr("\"/file\": damaged"));
