@@ -10,9 +10,7 @@ postponed a recovery for as long as they lasted (bug 71). One slow node stalled 
 **Fix.** The view record lists up to 8 nodes that have been silent for a quarter of a lease, with the age of each lease, and a
 successor subtracts it. No lease is granted to a node while the disk may list it. `model/lease.pml` verifies that rule.
 
-**Open.** The slow node; one fix was tried and undone. `StallTest.SlowNodeStallsOthersNoLongerThanADeadOne` is its expected failure.
-A lease cannot be taken back, so a holder that renews it t seconds into a wait and then stops blocks the waiter for t + 2 s. A bound of 3 s
-therefore means fencing each holder that has been slow for 1 s, which is what `lease = "1s"` does. That would kill lock holders on machines that are only busy.
+**The slow node** is fixed separately, [below](#the-slow-node).
 
 Rule `stall` now limits three of the four history tests to 3 s. They run alone, and a stall excludes the time for which the machine delayed a probe thread.
 In 24 runs at a load average of 70 to over 300, their longest stall was 2.65 s. It stays off in `history.FencedSurvivors`: one of 8 runs had a directory move of 3.18 s,
@@ -36,7 +34,32 @@ On real processes, a node was paused and the coordinator was killed 0.4, 0.7, 1.
 2.08 to 2.31 s. In the [lock load](24-uncontended-lock-lost.md#independent-check), 116 faults of lock servers never fenced the node without a fault.
 `SilentNodeTest` is as strict as the tests that it replaced, but runs in simulated time.
 
-## Verdict
+## The slow node
 
-It stays open, with its expected failure. Limiting the bound of 3 s to failed nodes was proposed and rejected: the argument above shows only that a lease cannot enforce the bound.
-The test's stall is the sum of one revocation for each lock on the path, and work on the speed of handoffs may shorten it.
+A node that ran for 0.2 ms between pauses sent a heartbeat in each run, but needed one run for each step of each handoff. We first argued that a bound of 3 s means fencing each holder that
+has been slow for 1 s, since a lease cannot be taken back. That was wrong: the node can withhold the heartbeat itself, and what it lacks is turns of its event loop, not time.
+
+A heartbeat that is 20 ms late is now sent only after 8 sleeps of 2.5 ms. Each renewal thus proves 9 turns that are far enough apart for a round trip and a flush. A node that cannot get them within
+a lease is fenced as soon as a dead one. No message changes, and safety does not depend on the rule.
+
+`experiments/slow_node_fence/measure.py`, one run of 10 s for each row, at a load average of about 150:
+
+| Stopped | Running | Longest `open`: before; first attempt; now | Holder of a contended lock: before; first attempt; now |
+| --- | --- | --- | --- |
+| 0.4 s | 0.2 ms | 3.2; 2.8; 2.0 s | Survives; survives; killed |
+| 0.8 s | 0.2 ms | 5.3; 2.0; 2.0 s | Killed in all |
+| 0.8 s | 50 ms | 0.8 s in all | Survives; killed; survives |
+| 1.5 s | 50 ms | 1.5 s in all | Survives; killed; survives |
+
+| Option | Why not |
+| --- | --- |
+| Wait for 20 ms without a stall | A node whose loop iterations each take 150 ms, under a sanitizer or an emulator, would never renew |
+| The rewrite's [shorter lease](../hot-path-rewrite/stalled-nodes.md) after a stall | It fences the last two rows |
+| Withhold the heartbeat until all revocations are answered | A healthy holder that waits for a dead node's lock would be fenced |
+| Return all cached locks after a stall | The node's own calls take them again, and each dirty one needs three turns |
+
+**Cost.** The first row. The longest single pause that a node survives is 20 ms shorter.
+
+**Limit.** The rule covers a node that lacks CPU time. One behind a slow link, or one that gets 9 turns in a lease and needs more than 13, is not fenced.
+
+**Tests.** `StallTest.SlowNodeStallsOthersNoLongerThanADeadOne` is an ordinary test. `SilentNodeTest.NodeThatRunsOnlyForMomentsIsRecoveredAsSoonAsADeadOne` failed for all 8 seeds without the fix.

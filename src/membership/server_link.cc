@@ -2,9 +2,27 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/counter.h"
 #include "membership/view_record.h"
 
 namespace tandemfs {
+namespace {
+
+constexpr int kCatchUpStepCount = 8;
+
+Counter late_heartbeat_count("membership.late_heartbeats");
+
+// A node that gets the CPU only for moments needs one of them for each step of each handoff, and
+// would block others for many leases. After a stall it therefore renews its lease only once its
+// event loop has run kCatchUpStepCount more times. See journal/bugs/36-long-stalls.md.
+Task<> catch_up_after_stall(Duration duration) {
+  late_heartbeat_count.add();
+  for (int step = 0; step < kCatchUpStepCount; ++step) {
+    co_await sleep_for(duration / kCatchUpStepCount);
+  }
+}
+
+}  // namespace
 
 ServerLink::ServerLink(Network& network, const ClusterConfig& config, uint32_t server_id,
                        ViewTracker& views, Owner& owner)
@@ -63,7 +81,12 @@ Task<> ServerLink::send_heartbeats() {
       stream_->close();
       co_return;
     }
-    co_await is_heartbeat_requested_.wait(send_time + timing_.heartbeat_interval);
+    const Instant due_time = send_time + timing_.heartbeat_interval;
+    co_await is_heartbeat_requested_.wait(due_time);
+    const Duration stall_threshold = timing_.planned_change_scale / 100;
+    if (heartbeat.is_from_node() && get_time() > due_time + stall_threshold) {
+      co_await catch_up_after_stall(stall_threshold);
+    }
   }
 }
 

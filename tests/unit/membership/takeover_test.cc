@@ -65,6 +65,32 @@ TEST_P(SilentNodeTest, SuccessorHonorsALeaseThatWasGrantedAfterASilence) {
   EXPECT_TRUE(wait_for_recovery(3s));
 }
 
+TEST_P(SilentNodeTest, NodeThatRunsOnlyForMomentsIsRecoveredAsSoonAsADeadOne) {
+  const Duration pause = draw_duration(300ms, 1700ms);
+  const auto& process = cluster.get_node(0).process;
+  process->pause();
+  for (Duration stall{}; !wait_for_recovery(std::min<Duration>(pause, 2500ms - stall));) {
+    ASSERT_LT(stall += pause, 2500ms);
+    process->resume();
+    cluster.run_for(1ms);
+    process->pause();
+  }
+}
+
+TEST_P(SilentNodeTest, NodeThatCatchesUpBetweenLongPausesKeepsItsAdmission) {
+  const Duration pause = draw_duration(300ms, 1700ms);
+  const auto& process = cluster.get_node(0).process;
+  for (int pause_count = 0; pause_count < 10; ++pause_count) {
+    process->pause();
+    cluster.run_for(pause);
+    process->resume();
+    cluster.run_for(50ms);
+    ASSERT_TRUE(cluster.has_node_state(0, NodeState::kActive));
+  }
+  cluster.run_for(500ms);
+  EXPECT_TRUE(cluster.get_node(0).has_lease());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SilentNodeTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace

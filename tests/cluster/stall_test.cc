@@ -1,4 +1,4 @@
-// Calls that wait for longer than promised, or for ever.
+// How long a call waits for another node.
 
 #include "known_bugs/fault_fixture.h"
 
@@ -29,7 +29,7 @@ TEST_F(StallTest, SlowNodeStallsOthersNoLongerThanADeadOne) {
   const auto stall = steady_clock::now() - start_time;
   signal_process("node-0", SIGCONT);
   ASSERT_EQ(wait_for_result(call, 60s), 0);
-  EXPECT_INTERMITTENT_BUG(36, stall <= kMaxStall) << stall / 1ms << " ms";
+  EXPECT_LE(stall, kMaxStall) << stall / 1ms << " ms";
 }
 
 }  // namespace
