@@ -63,3 +63,4 @@ A put that waits for a contended name is absorbed like a rename, and then writes
 ## Tests
 
 `PutTest` and `LibraryTest`; a fifth of the simulator's deliveries, a third of those staged; a fifth of the history checker's; `batch_fuzzer`.
+The planted bug `kKeepStagedOrphan` failed 9 of 16 seeds.

@@ -13,4 +13,4 @@ set_target_properties(libtandemfs PROPERTIES OUTPUT_NAME tandemfs VERSION ${PROJ
 configure_file(tandemfs.pc.in tandemfs.pc @ONLY)
 install(TARGETS libtandemfs LIBRARY DESTINATION lib)
 install(FILES tandemfs.h DESTINATION include)
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tandemfs.pc DESTINATION lib/pkgconfig)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tandemfs.pc DESTINATION share/pkgconfig)

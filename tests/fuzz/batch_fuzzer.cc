@@ -12,7 +12,8 @@ namespace {
 size_t count_attribute_bytes(const InitialAttributes& attributes) {
   size_t byte_count = sizeof(BatchAttributes);
   for (const auto& [name, value] : attributes.xattrs) {
-    CHECK(!name.empty() && name.size() <= XATTR_NAME_MAX && name.find('\0') == name.npos);
+    CHECK(!name.empty() && name.size() <= XATTR_NAME_MAX &&
+          name.find('\0') == std::string_view::npos);
     byte_count += sizeof(BatchXattrHeader) + name.size() + std::string(value).size();
   }
   return byte_count;
