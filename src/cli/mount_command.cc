@@ -43,6 +43,7 @@ Result<Configuration> load_configuration(const Arguments& arguments) {
     // Such a directory may be temporary, and rmdir fails for an immutable one.
     fuse_options.protects_mount_points = arguments.protects_mount_points;
   }
+  fuse_options.caches_directories = !settings.optimizations.disables_directory_cache;
   if (fuse_options.mount_points.empty()) {
     return make_error(EINVAL, "missing DIRECTORY, or mount_points in the configuration file");
   }

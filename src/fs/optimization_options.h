@@ -4,13 +4,14 @@ namespace tandemfs {
 
 // Each flag turns off one optimization, so that its effect can be measured alone. Set one only for
 // a measurement. All give the same results; what each costs is in journal/delivery-cost.md,
-// directory-entries.md, hot-directories.md, large-files.md, listings.md, one-name.md and
+// directory-cache.md, hot-directories.md, large-files.md, listings.md, one-name.md and
 // whole-workloads.md.
 struct OptimizationOptions {
   bool disables_bulk_connection = false;
   bool disables_contention_split = false;
   bool disables_cpu_placement = false;
   bool disables_deferred_return = false;
+  bool disables_directory_cache = false;
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
   bool disables_name_visibility = false;

@@ -1,9 +1,7 @@
 // Changes of directories that another mount uses at a high rate.
 
-#include <linux/openat2.h>
 #include <sched.h>
 #include <sys/mount.h>
-#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <csignal>
@@ -11,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "cluster/cached_paths.h"
 #include "cluster/hidden_callers.h"
 
 namespace tandemfs {
@@ -33,20 +32,18 @@ int try_stat_as_user(const Path& path) {
   return result;
 }
 
-// Whether the kernel resolves `path` without a request.
-bool is_cached(const Path& path) {
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
-  return static_cast<bool>(FileDescriptor(
-      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how)))));
-}
-
-// Calls stat for `duration`.
-void use_path(const Path& path, std::chrono::milliseconds duration = 20ms) {
+// Calls stat for `duration`. A recent move can keep the kernel from caching the path meanwhile.
+void use_path_briefly(const Path& path, std::chrono::milliseconds duration) {
   const auto deadline = std::chrono::steady_clock::now() + duration;
   for (int count = 0; count < 20 || std::chrono::steady_clock::now() < deadline; ++count) {
     ASSERT_EQ(try_stat(path), 0) << path;
-    ASSERT_FALSE(is_cached(path / ".")) << path;
   }
+}
+
+// Also waits until the kernel has cached the directory `path`.
+void use_path(const Path& path, std::chrono::milliseconds duration = 20ms) {
+  use_path_briefly(path, duration);
+  cache_directory(path);
 }
 
 std::jthread start_walker(std::vector<Path> paths) {
@@ -109,13 +106,14 @@ class BusyDirectoryTest : public ClusterTest {
   int next_tree_number_ = 0;
 };
 
-TEST_F(BusyDirectoryTest, KernelCachesNoEntryAndSkipsNoPermissionCheck) {
+TEST_F(BusyDirectoryTest, KernelCachesNoFileAndSkipsNoPermissionCheck) {
   const Path base = local / create_tree({"public/inner", "private/inner", "acl/inner"});
   write_file(base / "public/file", "");
   ASSERT_EQ(chmod((base / "private").c_str(), 0750), 0);
   run_checked_command({"setfacl", "-m", "u:1000:r", base / "acl"});
   use_path(base / "public/inner");
-  use_path(base / "public/file", 50ms);
+  use_path_briefly(base / "public/file", 50ms);
+  EXPECT_FALSE(is_cached(base / "public/file"));
   for (const char* name : {"private/inner", "acl/inner"}) {
     use_path(base / name);
     run_as_user(kUser, [&] { EXPECT_EQ(try_open(base / name, O_PATH), EACCES) << name; });
@@ -217,29 +215,35 @@ TEST_F(BusyDirectoryTest, PausedNodeFollowsNoEntryPastItsLease) {
   pause_process("node-0");
   const auto start_call = [](auto call) { return std::async(std::launch::async, call); };
   const Path old_path = local / base / "old";
-  auto file_result = start_call([&] { return try_stat(old_path / "file"); });
-  auto creation_result = start_call([&] { return try_open(old_path / "created", O_CREAT); });
-  auto mkdir_result =
-      start_call([&] { return get_errno(mkdir((old_path / "made").c_str(), 0755)); });
-  auto directory_result = start_call([&] {
-    struct statx status{};
-    return get_errno(
-        statx(AT_FDCWD, (old_path / "inner").c_str(), AT_STATX_FORCE_SYNC, STATX_INO, &status));
-  });
+  const auto start_walks = [&](const std::string& name) {
+    std::vector<std::future<int>> results;
+    results.push_back(start_call([&] { return try_stat(old_path / "file"); }));
+    results.push_back(start_call([&, name] { return try_open(old_path / name, O_CREAT); }));
+    results.push_back(start_call(
+        [&, name] { return get_errno(mkdir((old_path / (name + ".d")).c_str(), 0755)); }));
+    results.push_back(start_call([&] {
+      struct statx status{};
+      return get_errno(
+          statx(AT_FDCWD, (old_path / "inner").c_str(), AT_STATX_FORCE_SYNC, STATX_INO, &status));
+    }));
+    results.push_back(start_call([&] { return try_open(old_path, O_PATH); }));
+    results.push_back(start_call([&] { return try_stat(old_path / "inner"); }));
+    return results;
+  };
+  // These walks may precede the rename, because the kernel needs no request for them.
+  std::vector<std::future<int>> concurrent_results = start_walks("concurrent");
   auto descriptor_result = start_call([&] { return get_status(inner).st_nlink; });
   auto relative_result = start_call([&] { return get_errno(mkdirat(inner.get(), "made", 0755)); });
 
   ASSERT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
   EXPECT_FALSE(is_cached(old_path));
-  auto later_result = start_call([&] { return try_open(old_path, O_PATH); });
-  auto later_stat_result = start_call([&] { return try_stat(old_path / "inner"); });
+  std::vector<std::future<int>> later_results = start_walks("later");
+  std::this_thread::sleep_for(50ms);
   signal_process("node-0", SIGCONT);
-  EXPECT_EQ(file_result.get(), ENOENT);
-  EXPECT_EQ(creation_result.get(), ENOENT);
-  EXPECT_EQ(mkdir_result.get(), ENOENT);
-  EXPECT_EQ(directory_result.get(), ENOENT);
-  EXPECT_EQ(later_result.get(), ENOENT);
-  EXPECT_EQ(later_stat_result.get(), ENOENT);
+  for (size_t index = 0; index < later_results.size(); ++index) {
+    EXPECT_THAT(concurrent_results[index].get(), AnyOf(0, ENOENT)) << index;
+    EXPECT_EQ(later_results[index].get(), ENOENT) << index;
+  }
   EXPECT_GT(descriptor_result.get(), 0);
   EXPECT_EQ(relative_result.get(), 0);
   use_path(local / base / "new/inner");
@@ -336,9 +340,13 @@ TEST_F(BusyDirectoryTest, RandomMovesOfDirectoriesFailExactlyIfTheyFormACycle) {
     const size_t mount = random() % mounts.size();
     const size_t moved = 1 + random() % (kDirectoryCount - 1);
     const size_t other = random() % kDirectoryCount;
+    if (round % 25 == 0) {
+      cache_directory(get_path(mount, other));
+      cache_directory(get_path(mount, moved));
+    }
     for (const size_t user : {mount, random() % mounts.size()}) {
       const size_t used = random() % 2 == 0 ? moved : other;
-      use_path(get_path(user, used), 2ms);
+      use_path_briefly(get_path(user, used), 2ms);
       if (random() % 8 == 0) {
         descriptors[user][used] = open_file(get_path(user, used), O_PATH);
       }
@@ -426,6 +434,7 @@ TEST_F(BusyDirectoryTest, PathsLeadToTheExchangedDirectoriesDuringDeliveries) {
     const ino_t new_number = get_status(remote / archived).st_ino;
     const ino_t old_number = get_status(remote / base / "box/new").st_ino;
     std::this_thread::sleep_for(150ms);
+    cache_directory(local / base / "box/new");
     ASSERT_EQ(try_rename(remote / base / "box/new", remote / archived, RENAME_EXCHANGE), 0);
     EXPECT_EQ(get_status(local / archived).st_ino, old_number);
     EXPECT_EQ(get_status(local / base / "box/new").st_ino, new_number);
@@ -436,6 +445,7 @@ TEST_F(BusyDirectoryTest, PathsLeadToTheExchangedDirectoriesDuringDeliveries) {
 TEST_F(BusyDirectoryTest, StatIsStableDuringLookups) {
   const Path directory = remote / create_tree({"a", "b"});
   const int64_t expected_time_ns = get_modification_time_ns(directory);
+  cache_directory(directory);
   const std::jthread creator([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       ASSERT_EQ(get_errno(mkdir(directory.c_str(), 0755)), EEXIST);
@@ -479,6 +489,9 @@ TEST_F(BusyDirectoryTest, PermissionCheckUsesTheNewModeWhileTheTimesChange) {
   for (; step < 600 && !HasFailure(); ++step) {
     ASSERT_EQ(chmod((remote / base).c_str(), step % 4 == 1 ? 0755 : 0750), 0);
     ++step;
+    if (step % 50 == 0) {
+      cache_directory(local / base);
+    }
     for (int count = 0; count < 3; ++count) {
       ASSERT_EQ(utimensat(AT_FDCWD, (remote / base).c_str(), nullptr, 0), 0);
     }

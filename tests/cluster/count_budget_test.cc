@@ -81,7 +81,7 @@ class CountBudgetTest : public ClusterTest {
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
   start_cluster({.node_count = 1});
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
-               {{"node-0", "fuse.requests", 22},
+               {{"node-0", "fuse.requests", 16},
                 {"node-0", "fuse.procfs_reads", kProcfsReadCount},
                 {"node-0", "block.client.pings", 0},
                 {"block", "block.server.durable_writes", 3},
@@ -91,7 +91,7 @@ TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
   start_cluster({.node_count = 1});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
-               {{"node-0", "fuse.requests", 40},
+               {{"node-0", "fuse.requests", 16},
                 {"node-0", "fuse.procfs_reads", kProcfsReadCount},
                 {"node-0", "block.client.pings", 0}});
 }
@@ -99,13 +99,13 @@ TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectoryWithAStoppableClock) {
   start_cluster({.node_count = 1, .clock_mode = "stoppable"});
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
-               {{"node-0", "fuse.requests", 22}, {"node-0", "block.client.pings", 17}});
+               {{"node-0", "fuse.requests", 19}, {"node-0", "block.client.pings", 14}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildirWithAStoppableClock) {
   start_cluster({.node_count = 1, .clock_mode = "stoppable"});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
-               {{"node-0", "fuse.requests", 40}, {"node-0", "block.client.pings", 36}});
+               {{"node-0", "fuse.requests", 28}, {"node-0", "block.client.pings", 23}});
 }
 
 }  // namespace

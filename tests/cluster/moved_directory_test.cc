@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "cluster/cached_paths.h"
 #include "cluster/hidden_callers.h"
 #include "cluster/random_directory_changes.h"
 
@@ -56,6 +57,7 @@ class MovedDirectoryTest : public ClusterTest {
   void check_moves_during_creates(int round_count, const std::vector<const char*>& names,
                                   const testing::Matcher<int>& expected_result) {
     const FileDescriptor directory = open_file(local / "old/d", O_PATH);
+    cache_directory(local / "old/d");
     std::future<void> moves;  // Destroyed after `loops`, whose end also ends a deadlock.
     std::vector<std::jthread> loops;
     for (const char* name : names) {
@@ -390,6 +392,11 @@ TEST_F(PrivilegedMoveTest, RacingMovesThroughTheParentGiveNoSpuriousError) {
       descriptors[mount][index] = open_file(mounts[mount] / names[index], O_PATH);
     }
   }
+  for (const Path& mount : mounts) {
+    for (const std::string& name : names) {
+      cache_directory(mount / name);
+    }
+  }
   run_in_parallel(mounts.size(), [&](size_t mount) {
     std::mt19937 random(mount);
     for (uint64_t round = 0; round < select_size(250, 5000); ++round) {
@@ -409,6 +416,9 @@ TEST_F(PrivilegedMoveTest, NoParentIsWrongAfterMovesRaceWithReusesOfTheirNames) 
   for (uint64_t round = 0; round < select_size(6, 200); ++round) {
     const Path base = std::to_string(round);
     create_directories(local / base);
+    for (const Path& mount : mounts) {
+      cache_directory(mount / base);
+    }
     std::array<std::vector<FileDescriptor>, 9> descriptors;
     run_in_parallel(descriptors.size(), [&](size_t thread) {
       change_random_directories(mounts[thread % mounts.size()] / base,
@@ -440,6 +450,10 @@ TEST_F(MovedDirectoryTest, DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName) 
     create_directories(remote / base / "spool/child");
     create_directories(remote / base / (is_exchange ? "rotated" : "staging"));
     const FileDescriptor directory = open_file(local / base / "spool", O_PATH);
+    if (round % 7 == 0) {
+      cache_directory(local / base / (is_exchange ? "rotated" : "staging"));
+      cache_directory(local / base / "spool");
+    }
     run_in_parallel(2, [&](size_t thread) {
       if (thread == 0) {
         std::this_thread::sleep_for(std::chrono::microseconds(round % 20 * 100));

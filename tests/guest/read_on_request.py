@@ -24,8 +24,18 @@ READS = {
     "lookup_created": lambda _: (MOUNT_POINT / "created").exists(),
     "lookup_removed": lambda _: (MOUNT_POINT / "removed").exists(),
     "directory_mode": lambda _: oct((MOUNT_POINT / "directory").stat().st_mode),
+    "open_moved": lambda _: can_open(MOUNT_POINT / "directory/moved"),
     "readdir": lambda _: sorted(os.listdir(MOUNT_POINT)),
 }
+
+
+def can_open(path):
+    """Sends no request for `path` itself if the kernel has cached its entry."""
+    try:
+        os.close(os.open(path, os.O_PATH))
+    except FileNotFoundError:
+        return False
+    return True
 
 
 def mount_node(command):
@@ -42,6 +52,7 @@ def mount_node(command):
 def keep_directory_cached():
     while True:
         (MOUNT_POINT / "directory").stat()
+        can_open(MOUNT_POINT / "directory/moved")
         time.sleep(0.002)
 
 

@@ -21,10 +21,12 @@ constexpr uint32_t kGuestNodeId = 1;
 
 constexpr const char* kResultsBeforeChange = R"({
   "pread": "old", "fstat": 3, "open": "old", "lookup_created": false, "lookup_removed": true,
-  "directory_mode": "0o40700", "readdir": ["directory", "overwritten", "removed", "replaced"]})";
+  "directory_mode": "0o40700", "open_moved": true,
+  "readdir": ["directory", "overwritten", "removed", "replaced"]})";
 constexpr const char* kResultsAfterChange = R"({
   "pread": "newer", "fstat": 5, "open": "newer", "lookup_created": true, "lookup_removed": false,
-  "directory_mode": "0o40750", "readdir": ["created", "directory", "overwritten", "replaced"]})";
+  "directory_mode": "0o40750", "open_moved": false,
+  "readdir": ["created", "directory", "overwritten", "replaced"]})";
 
 // Usage: power-off DIRECTORY NODE_ID
 constexpr const char* kPowerOffScript = R"sh(#!/bin/sh -e
@@ -57,6 +59,7 @@ class StoppedMachineTest : public ClusterTest {
       write_file(get_mount(0) / name, "old");
     }
     ASSERT_EQ(mkdir((get_mount(0) / "directory").c_str(), 0700), 0);
+    std::filesystem::create_directory(get_mount(0) / "directory/moved");
   }
 
   // On return the guest's node caches all files.
@@ -89,6 +92,7 @@ class StoppedMachineTest : public ClusterTest {
     write_file(get_mount(0) / "created", "newer");
     write_file(get_mount(0) / "removed", "newer");
     std::filesystem::rename(get_mount(0) / "removed", get_mount(0) / "replaced");
+    std::filesystem::rename(get_mount(0) / "directory/moved", get_mount(0) / "directory/other");
     EXPECT_EQ(chmod((get_mount(0) / "directory").c_str(), 0750), 0);
   }
 

@@ -77,6 +77,10 @@ void MoveWatcher::remove_follower(const Follower& follower) {
       [&](const RegisteredFollower& entry) { return entry.function == &follower; });
 }
 
+void MoveWatcher::remove_entry_cache(const DirectoryEntryCache& cache) {
+  entry_caches_.remove_if([&](const RegisteredCache& entry) { return entry.cache == &cache; });
+}
+
 MoveWatcher::Watch* MoveWatcher::find_watch(ResourceId resource) {
   const auto found = watches_.find(resource);
   return found == watches_.end() ? nullptr : &found->second;
@@ -139,6 +143,9 @@ Task<Status> MoveWatcher::watch_in_session(CoherenceContext& session) {
     for (auto& [resource, watch] : watches_) {
       watch.guard = {};
     }
+    for (const RegisteredCache& entry : entry_caches_) {
+      entry.cache->handle_lost_locks();
+    }
   };
   for (const auto& [resource, watch] : watches_) {
     pending_checks_.push_back(resource);
@@ -192,6 +199,9 @@ Task<> MoveWatcher::follow_changes(ResourceId resource, LockGuard guard) {
   WaitQueue granted;
   TaskScope move_lock_scope;
   for (bool is_checked = false; !is_checked && find_watch(resource) != nullptr;) {
+    if (guard) {
+      co_await revoke_cached_entries(resource);
+    }
     if (guard && guard.is_revoked() && move_lock_scope.get_task_count() == 0) {
       move_lock_scope.spawn(hold_move_lock(*session_->locks, resource, granted));
       co_await granted.wait_for(kMoveLockHeadStart);
@@ -207,6 +217,22 @@ Task<> MoveWatcher::follow_changes(ResourceId resource, LockGuard guard) {
   }
   if (guard) {
     keep_guard(resource, std::move(guard));
+  }
+}
+
+Task<> MoveWatcher::revoke_cached_entries(ResourceId resource) {
+  std::vector<const DirectoryEntryCache*> caches;
+  for (const RegisteredCache& entry : entry_caches_) {
+    for (const InodeId directory : session_->node.references.list_referenced_inodes(resource)) {
+      entry.cache->start_revocation(directory);
+    }
+    caches.push_back(entry.cache);
+  }
+  for (const DirectoryEntryCache* const cache : caches) {
+    if (const auto found = std::ranges::find(entry_caches_, cache, &RegisteredCache::cache);
+        found != entry_caches_.end()) {
+      co_await found->waits.run(found->cache->wait_for_revocation());
+    }
   }
 }
 

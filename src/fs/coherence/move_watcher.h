@@ -28,6 +28,19 @@ namespace tandemfs {
 struct CoherenceContext;
 class SessionProvider;
 
+// The entries of watched directories that one kernel uses without a request.
+class DirectoryEntryCache {
+ public:
+  virtual ~DirectoryEntryCache() = default;
+
+  // These two precede each release of the inode lock of `directory`, and so each of its moves. The
+  // wait must end without any cluster lock.
+  virtual void start_revocation(InodeId directory) = 0;
+  virtual Task<> wait_for_revocation() = 0;
+  // The session has ended, so any directory may move without those calls.
+  virtual void handle_lost_locks() = 0;
+};
+
 class MoveWatcher {
  public:
   // Checks whether the directory has moved, and returns when its mount has followed.
@@ -38,6 +51,14 @@ class MoveWatcher {
   // `follower` must be removed before its destruction, which cancels its calls.
   void add_follower(const Follower& follower);
   void remove_follower(const Follower& follower);
+  // The same for `cache`, which needs a follower.
+  void add_entry_cache(DirectoryEntryCache& cache) { entry_caches_.emplace_back().cache = &cache; }
+  void remove_entry_cache(const DirectoryEntryCache& cache);
+  // Whether the followers have seen every move, and the caches are called before the next one.
+  bool has_all_guards() const {
+    return session_ != nullptr && state_ == State::kChecked &&
+           session_tasks_->get_task_count() == 0;
+  }
 
   // Until as many calls of remove_watch, calls all followers after each change of the inode of
   // `directory`, which must be referenced. With `is_restored`, a change may have preceded the call.
@@ -75,6 +96,10 @@ class MoveWatcher {
     const Follower* function = nullptr;
     TaskScope calls;
   };
+  struct RegisteredCache {
+    DirectoryEntryCache* cache = nullptr;
+    TaskScope waits;
+  };
 
   Watch* find_watch(ResourceId resource);
   void set_state(State state);
@@ -84,6 +109,7 @@ class MoveWatcher {
   void keep_guard(ResourceId resource, LockGuard guard);
   // `guard` is empty or contended.
   Task<> follow_changes(ResourceId resource, LockGuard guard);
+  Task<> revoke_cached_entries(ResourceId resource);
   Task<> check_directory(ResourceId resource, bool skips_checked_version);
   Task<> call_followers(std::vector<InodeId> directories, const Follower* omitted = nullptr);
   Task<> call_follower(const Follower* follower, InodeId directory);
@@ -91,6 +117,7 @@ class MoveWatcher {
 
   SessionProvider& sessions_;
   std::list<RegisteredFollower> followers_;
+  std::list<RegisteredCache> entry_caches_;
   boost::unordered_flat_map<ResourceId, Watch> watches_;
   State state_ = State::kUnsubscribed;
   WaitQueue state_changed_;

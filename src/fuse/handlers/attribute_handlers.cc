@@ -42,9 +42,10 @@ Task<Status> truncate_by_path(MountContext& context, Request& request, NodeId no
 }
 
 Task<Status> serve_permission_helper(MountContext& context, Request& request) {
-  const fuse_attr attributes =
+  fuse_attr attributes =
       CO_TRY(co_await context.kernel_sizes.get_permissions().serve_helper_request(
           request.get_thread_id(), request.get_node_id()));
+  context.attribute_cache.insert_cached_fields(request.get_node_id(), attributes);
   co_return request.reply_with_struct(fuse_attr_out{.attr = attributes});
 }
 
@@ -63,29 +64,51 @@ HandlerResult GetattrHandler::serve_getattr(Request& request) {
   if (context_.kernel_sizes.get_permissions().is_helper_request(request.get_thread_id(), node)) {
     return serve_permission_helper(context_, request);
   }
-  const uint32_t flags = request.get_argument<fuse_getattr_in>().getattr_flags;
-  Task<Status> handler = get_attributes(request, node, (flags & FUSE_GETATTR_FH) != 0);
   // Every path walk begins with such a request.
   if (context_.get_inode(node).is_directory) {
-    return run_after_stall(context_.file_system, request, std::move(handler));
+    return run_after_stall(context_.file_system, request, get_directory_attributes(request, node));
   }
-  return handler;
+  const uint32_t flags = request.get_argument<fuse_getattr_in>().getattr_flags;
+  return get_file_attributes(request, node, (flags & FUSE_GETATTR_FH) != 0);
 }
 
-Task<Status> GetattrHandler::get_attributes(Request& request, NodeId node, bool has_handle) {
-  if (context_.get_inode(node).is_directory) {
-    context_.walk_barrier.leave_directory(request.get_thread_id());
-    CO_TRY(co_await moved_directories_.check_directory_node(request.get_thread_id(), node));
-    const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
-        request.get_thread_id(), context_.get_inode(node), context_.get_device_number()));
-    CO_TRY(co_await context_.kernel_sizes.get_permissions().prepare_reply(request.get_thread_id(),
-                                                                          node, attributes));
-    if (!context_.move_follower.has_current_parent(context_.nodes.get_node(node), attributes)) {
-      CO_TRY(co_await moved_directories_.wait_for_current_parent(request.get_thread_id(), node));
-    }
-    co_await context_.walk_barrier.enter_directory(request.get_thread_id(), node);
-    co_return reply_with_attributes(request, attributes);
+Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId node) {
+  const pid_t thread_id = request.get_thread_id();
+  const KernelNode& kernel_node = context_.nodes.get_node(node);
+  AttributeCache& cache = context_.attribute_cache;
+  context_.walk_barrier.leave_directory(thread_id);
+  CO_TRY(co_await moved_directories_.check_directory_node(thread_id, node));
+  const uint64_t period_id = cache.get_period_id(node);
+  const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
+      thread_id, kernel_node.inode, context_.get_device_number()));
+  // The kernel uses a cached entry only after this reply.
+  if (context_.entry_cache.has_unlocked_entries() && !is_own_thread(thread_id)) {
+    co_await context_.entry_cache.wait_for_revocation();
   }
+  CO_TRY(
+      co_await context_.kernel_sizes.get_permissions().prepare_reply(thread_id, node, attributes));
+  const bool has_current_parent =
+      context_.move_follower.has_current_parent(kernel_node, attributes);
+  if (!has_current_parent) {
+    CO_TRY(co_await moved_directories_.wait_for_current_parent(thread_id, node));
+  }
+  co_await context_.walk_barrier.enter_directory(thread_id, node);
+  // Later calls may omit this request only if none of the steps above has anything to do for them.
+  const bool is_cacheable = period_id != 0 && has_current_parent &&
+                            kernel_node.permissions.is_current() &&
+                            !context_.entry_cache.has_unlocked_entries() &&
+                            !context_.file_system.get_move_watcher().may_have_missed_moves() &&
+                            !moved_directories_.has_deferred_error(node);
+  fuse_attr_out reply{.attr = convert_to_fuse_attributes(attributes)};
+  if (!AttributeCache::is_complete(attributes)) {
+    cache.insert_cached_fields(node, reply.attr);
+  }
+  std::tie(reply.attr_valid, reply.attr_valid_nsec) =
+      split_timeout(cache.grant_timeout(node, attributes, is_cacheable ? period_id : 0));
+  co_return request.reply_with_struct(reply);
+}
+
+Task<Status> GetattrHandler::get_file_attributes(Request& request, NodeId node, bool has_handle) {
   Result<Attributes> result =
       co_await context_.kernel_sizes.get_attributes(request.get_thread_id(), node, has_handle);
   // ESTALE would make `open` create its file a second time.

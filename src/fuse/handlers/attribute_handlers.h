@@ -17,7 +17,8 @@ class GetattrHandler {
   HandlerResult serve_getattr(Request& request);
 
  private:
-  Task<Status> get_attributes(Request& request, NodeId node, bool has_handle);
+  Task<Status> get_directory_attributes(Request& request, NodeId node);
+  Task<Status> get_file_attributes(Request& request, NodeId node, bool has_handle);
 
   MountContext& context_;
   MovedDirectories& moved_directories_;

@@ -19,9 +19,11 @@ MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
       invalidator(nodes, notifier, mount_root, max_node_count),
       kernel_pages(file_system, nodes, notifier),
       kernel_sizes(file_system, nodes, notifier, connection),
-      rename_guard(file_system, nodes),
+      attribute_cache(file_system, nodes, notifier, kernel_sizes.get_channel()),
       dentry_mover(nodes, mount_root),
       move_follower(file_system, nodes, dentry_mover, invalidator),
+      entry_cache(file_system.get_move_watcher(), nodes, mount_root, move_follower),
+      rename_guard(file_system, nodes, entry_cache),
       write_limiter(file_system) {
   nodes.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);
   if (connection.copy_init_request().empty()) {
@@ -34,6 +36,11 @@ void MountContext::attach_to_mount(int device, const MountRoot& root) {
   requests.attach_to_device(device);
   kernel_pages.attach_to_device(device);
   kernel_sizes.get_channel().attach_to_mount(device, root);
+}
+
+void MountContext::enable_directory_cache() {
+  entry_cache.on_grant = attribute_cache.on_period_start =
+      std::bind_front(&ConnectionState::record_cached_directory, &connection);
 }
 
 void MountContext::use_kernel_features(const fuse_init_in& init) {

@@ -2,6 +2,7 @@
 
 // What the handlers of one mount share: the volume, and the model of the kernel's state.
 
+#include "fuse/coherence/attribute_cache.h"
 #include "fuse/coherence/kernel_pages.h"
 #include "fuse/coherence/kernel_sizes.h"
 #include "fuse/handlers/request.h"
@@ -20,6 +21,7 @@ struct MountContext : boost::noncopyable {
 
   // `device` must stay open for the lifetime of this object.
   void attach_to_mount(int device, const MountRoot& root);
+  void enable_directory_cache();
   void use_kernel_features(const fuse_init_in& init);
 
   // One of these two precedes each handler but those of LOOKUP, READLINK and the releases. The
@@ -38,9 +40,11 @@ struct MountContext : boost::noncopyable {
   CacheInvalidator invalidator;
   KernelPages kernel_pages;
   KernelSizes kernel_sizes;
-  RenameGuard rename_guard;
+  AttributeCache attribute_cache;
   DentryMover dentry_mover;
   MoveFollower move_follower;
+  EntryCache entry_cache;
+  RenameGuard rename_guard;
   WalkBarrier walk_barrier;
   WriteLimiter write_limiter;
   bool are_read_buffers_pinned = false;

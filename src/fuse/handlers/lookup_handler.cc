@@ -24,6 +24,22 @@ Task<Status> prepare_shared_node(MountContext& context, pid_t thread_id, EntryNa
   }
 }
 
+// Every error is EINTR, which unhashes no dentry.
+Task<Status> look_up_for_entry_cache(MountContext& context, Request& request, EntryName entry) {
+  const Credentials root_credentials;
+  const Result<Attributes> attributes = co_await context.file_system.lookup(
+      root_credentials, context.get_inode(entry.parent), entry.name);
+  if (!attributes) {
+    co_return make_error(EINTR);
+  }
+  const auto grant = context.entry_cache.grant_timeout(entry, attributes->id);
+  if (grant) {
+    reply_with_known_node(context, request, grant->first, *attributes, grant->second);
+  }
+  context.file_system.drop_references(attributes->id, 1);
+  co_return grant ? Status() : tl::unexpected(grant.error());
+}
+
 }  // namespace
 
 Task<Status> LookupHandler::serve_lookup(Request& request) {
@@ -62,7 +78,11 @@ Task<Status> LookupHandler::look_up_entry(Request& request, const Credentials& c
   if (context_.dentry_mover.is_helper(thread_id)) {
     co_return co_await moved_directories_.look_up_for_mover(request, entry);
   }
-  CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry));
+  if (context_.entry_cache.is_helper(thread_id)) {
+    co_return co_await look_up_for_entry_cache(context_, request, entry);
+  }
+  CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry,
+                                            context_.attribute_cache.get_end_time(entry.parent)));
   const NodeId hashed_directory = context_.nodes.find_hashed_directory(entry);
   Result<Attributes> attributes =
       co_await context_.file_system.lookup(caller, context_.get_inode(entry.parent), entry.name);
@@ -137,6 +157,9 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
   const fuse_entry_out reply = add_entry(context_, entry, attributes, reuse);
   reply_with_entry(context_, request, reply);
   context_.rename_guard.record_reply(thread_id, reply.nodeid, attributes);
+  if (attributes.id.is_directory) {
+    context_.entry_cache.count_lookup(reply.nodeid);
+  }
   co_return {};
 }
 

@@ -254,6 +254,9 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
       node.kernel_size = {0, INT64_MAX};
     } else if (node.inode.is_directory) {
       context.move_follower.watch_node(node, /*is_restored=*/true);
+      if (record->may_be_cached) {
+        context.entry_cache.restore_grant(node);
+      }
     }
   }
   for (const HandleRecord* const handle : context.connection.get_handles().list_records()) {

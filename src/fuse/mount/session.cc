@@ -116,6 +116,9 @@ Status FuseSession::attach_to_device(FileDescriptor device) {
   device_ = std::move(device);
   CHECK(fcntl(device_.get(), F_SETFL, O_NONBLOCK) == 0);
   adapter_->attach_to_mount(device_.get(), mount_root_);
+  if (options_.caches_directories) {
+    adapter_->enable_directory_cache();
+  }
   if (options_.serves_rename_ioctl) {
     adapter_->control_channel.enable_ioctls();
   }

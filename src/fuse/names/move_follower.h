@@ -40,6 +40,8 @@ class MoveFollower {
   // Precedes the reply to this mount's RENAME or RMDIR of `inode`. Ignores a file.
   Task<> announce_move(InodeId inode);
 
+  // Whether no dentry is being moved, or is yet to be checked.
+  bool is_idle() const { return corrections_.empty() && scheduled_rehashes_.empty(); }
   // Whether ".." of `node` is the parent in `attributes`.
   bool has_current_parent(const KernelNode& node, const Attributes& attributes) const;
   // Fails if the dentry cannot be moved.

@@ -16,6 +16,8 @@ constexpr Duration kRestartedCreateLifetime = std::chrono::seconds(10);
 // One without the parent's i_rwsem, and one with it.
 constexpr int kMaxCreateLookupCount = 2;
 constexpr int kMaxSnapshotAttemptCount = 1000;
+// For a call that has sent no request yet, from its use of a cache to its first lookup.
+constexpr Duration kMaxFirstLookupDelay = std::chrono::seconds(2);
 
 Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
@@ -27,15 +29,38 @@ bool may_be_same_call(const std::string& first, const std::string& second) {
   return first == second || first == kRunningThreadText || second == kRunningThreadText;
 }
 
+// Whether the thread's lookup of `name`, in `call`, may be of a rename's target.
+Task<bool> may_be_target_lookup(pid_t thread_id, const SystemCall& call, std::string_view name) {
+  if (call.kind != SystemCall::Kind::kUnknown &&
+      (call.kind != SystemCall::Kind::kRename || call.target.filename() != name)) {
+    co_return false;
+  }
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  co_return stack ? stack->is_renaming() && !stack->is_walking_path()
+                  : call.kind == SystemCall::Kind::kRename;
+}
+
 }  // namespace
 
-Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
-  const bool is_known = histories_.contains(thread_id);
+Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry,
+                                 CoarseClock::time_point cache_end_time) {
+  const bool has_history = histories_.contains(thread_id);
   History& history = histories_[thread_id];
+  const CoarseClock::time_point now = CoarseClock::now();
+  const bool has_request = history.request_time != CoarseClock::time_point();
+  const auto request_time = has_request ? history.request_time : now - kMaxFirstLookupDelay;
+  const bool may_have_cached_check =
+      !history.has_permission_check && cache_end_time >= request_time;
+  const bool is_known = has_history || may_have_cached_check;
   history.has_unknown_start = !is_known;
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   const bool is_adjacent = !std::exchange(history.has_permission_check, false);
   history.is_repeated = is_adjacent && entry == history.current.get_entry_name();
+  history.may_have_cached_check =
+      may_have_cached_check || (history.is_repeated && history.may_have_cached_check);
+  history.source_time = history.is_repeated ? history.previous_request_time : request_time;
+  history.previous_request_time = request_time;
+  history.request_time = now;
   if (history.current.node != 0) {
     history.repeated_node = history.current.node;
   }
@@ -176,7 +201,9 @@ tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
 }
 
 void RenameGuard::record_permission_check(pid_t thread_id) {
-  histories_[thread_id].has_permission_check = true;
+  History& history = histories_[thread_id];
+  history.has_permission_check = true;
+  history.request_time = CoarseClock::now();
 }
 
 bool RenameGuard::is_restarted(pid_t thread_id) const {
@@ -192,9 +219,16 @@ bool RenameGuard::may_walk_to_parent(pid_t thread_id, const SystemCall& call) co
 
 NodeId RenameGuard::find_looked_up_node(pid_t thread_id, EntryName entry) const {
   const auto found = histories_.find(thread_id);
-  return found != histories_.end() && found->second.current.get_entry_name() == entry
+  return found != histories_.end() && found->second.current.get_entry_name() == entry &&
+                 !is_replaced_by_cache(found->second.current)
              ? found->second.current.node
              : 0;
+}
+
+// While a call holds the parent's i_rwsem, no other directory can get a timeout at that name.
+bool RenameGuard::is_replaced_by_cache(const Lookup& lookup) const {
+  const NodeId id = nodes_.find_hashed_directory(lookup.get_entry_name());
+  return id != 0 && id != lookup.node && entry_cache_.has_granted_timeout(id);
 }
 
 // The lookups before it were not the call's last two, but a restart remains.
@@ -212,7 +246,8 @@ RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, Entr
                                                            EntryName target) const {
   const auto found = histories_.find(thread_id);
   if (found == histories_.end() || found->second.previous.get_entry_name() != source ||
-      found->second.current.get_entry_name() != target) {
+      found->second.current.get_entry_name() != target ||
+      is_replaced_by_cache(found->second.previous)) {
     return {};
   }
   const History& history = found->second;
@@ -229,7 +264,8 @@ ReadyOrTask<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<Ino
     return Status();
   }
   History& history = found->second;
-  if (inode ? inode->is_directory || history.has_unknown_start || history.is_rename_target
+  if (inode ? inode->is_directory || history.has_unknown_start || history.is_rename_target ||
+                  may_have_cached_source(history)
             : history.is_rename_target && history.previous.inode.is_directory) {
     return check_history(thread_id, history, inode);
   }
@@ -242,6 +278,9 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
                                         std::optional<InodeId> inode) {
   if (inode && inode->is_directory) {
     co_await retire_if_stale_ancestor(thread_id, history, *inode);
+  }
+  if (inode && may_have_cached_source(history)) {
+    CO_TRY(co_await check_cached_source(thread_id, history, *inode));
   }
   if (history.has_unknown_start && inode) {
     co_return co_await check_unknown_source(thread_id, history, *inode);
@@ -316,6 +355,10 @@ Task<Status> RenameGuard::check_source_ancestry(pid_t thread_id, const History& 
   if (call.kind != SystemCall::Kind::kRename && (!history.may_restart || is_restart_pending)) {
     co_return {};
   }
+  if (history.may_have_cached_check &&
+      !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
+    co_return {};
+  }
   renewed_directory_count.add();
   restarted_lookup_count.add();
   nodes_.retire_node(history.previous.node);
@@ -334,6 +377,16 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
   const SystemCall call = co_await inspect_system_call(thread_id);
   if ((call.flags & RENAME_EXCHANGE) != 0) {
     co_return {};
+  }
+  if (history.may_have_cached_check) {
+    if (!co_await may_be_target_lookup(thread_id, call, history.current.name)) {
+      co_return {};
+    }
+    // The lookup may also be of the source, and `previous` of an earlier call.
+    if (history.may_restart && (call.kind != SystemCall::Kind::kRename ||
+                                call.source.filename() == history.current.name)) {
+      co_return restart_unless_mounted(thread_id, history, inode);
+    }
   }
   // An unknown call may be an exchange, which fails with ENOENT if its target is hidden.
   Result<bool> is_consistent = make_error(ENOENT);
@@ -359,12 +412,35 @@ Task<Status> RenameGuard::check_unknown_source(pid_t thread_id, const History& h
   if (call.kind != SystemCall::Kind::kRename || call.target.filename() != history.current.name) {
     co_return {};
   }
-  // For a valid dentry, ESTALE would detach the mounts on and below it.
-  if (nodes_.find_node(history.current.get_entry_name(), inode) != nullptr &&
-      (inode.is_directory || may_have_mount_point(thread_id, {&history.current.name, 1}))) {
+  co_return restart_unless_mounted(thread_id, history, inode);
+}
+
+bool RenameGuard::may_have_cached_source(const History& history) const {
+  return entry_cache_.has_revoked_entry(history.source_time) && history.may_restart &&
+         (!history.is_rename_target || history.may_have_cached_check);
+}
+
+// The restarted call uses no cached entry.
+Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& history,
+                                              InodeId inode) {
+  if (!entry_cache_.has_revoked_name("", history.source_time)) {
     co_return {};
   }
-  co_return restart_lookup(thread_id);
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  if (!entry_cache_.has_revoked_name(call.source.filename().native(), history.source_time) ||
+      !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
+    co_return {};
+  }
+  co_return restart_unless_mounted(thread_id, history, inode);
+}
+
+// For a valid dentry, ESTALE would detach the mounts on and below it.
+Status RenameGuard::restart_unless_mounted(pid_t thread_id, const History& history, InodeId inode) {
+  if (nodes_.find_node(history.current.get_entry_name(), inode) != nullptr &&
+      (inode.is_directory || may_have_mount_point(thread_id, {&history.current.name, 1}))) {
+    return {};
+  }
+  return restart_lookup(thread_id);
 }
 
 // Whether the source, which has changed, and the known target `inode` provably had their names at

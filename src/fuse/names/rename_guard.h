@@ -14,12 +14,17 @@
 //   both names still exist, the target is reported, or the call restarted if a type has changed.
 //
 // Each lookup of a path walk follows a permission check, which sends GETATTR. Only a rename's
-// target is looked up directly after another name.
+// target is looked up directly after another name. The kernel's caches make two exceptions, in
+// which the guard inspects the caller, and restarts a rename that it cannot follow:
+//
+// - A directory with cached attributes gets no GETATTR.
+// - A source with a cached entry gets no lookup. That matters only if it has moved since.
 //
 // The kernel restarts a call after one ESTALE and passes a second to the caller, so this class
 // restarts a call only if no other reply is correct. See journal/fuse-adapter.md.
 
 #include "fs/node/file_system.h"
+#include "fuse/names/entry_cache.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/process/system_call.h"
 #include "fuse/process/thread_map.h"
@@ -36,12 +41,13 @@ class RenameGuard {
     bool has_regular_files = false;
   };
 
-  RenameGuard(FileSystem& file_system, NodeTable& nodes)
-      : file_system_(file_system), nodes_(nodes) {}
+  RenameGuard(FileSystem& file_system, NodeTable& nodes, const EntryCache& entry_cache)
+      : file_system_(file_system), nodes_(nodes), entry_cache_(entry_cache) {}
 
   // Every lookup calls these in order. `inode` is nullopt if the name is absent. The first two fail
-  // with the error that must replace the reply.
-  Status begin_lookup(pid_t thread_id, EntryName entry);
+  // with the error that must replace the reply. The parent's attributes were cached until
+  // `cache_end_time`.
+  Status begin_lookup(pid_t thread_id, EntryName entry, CoarseClock::time_point cache_end_time);
   ReadyOrTask<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
   // rename(x, x) looks one name up twice. If `inode` or the result of its first lookup is a
   // directory, returns the node of the first, whatever has happened to it since. The call then
@@ -127,6 +133,13 @@ class RenameGuard {
     // the lookup of a rename's source.
     bool has_unknown_start = false;
     bool has_unknown_previous = false;  // The same, but a repetition of `current` keeps it.
+    // The kernel may have checked a permission before `current` without a request.
+    bool may_have_cached_check = false;
+    // Of the thread's latest request, and of the one before that.
+    CoarseClock::time_point request_time;
+    CoarseClock::time_point previous_request_time;
+    CoarseClock::time_point
+        source_time;  // The earliest use of the source, if `current` is a target.
     bool is_restarted = false;
     bool may_restart = true;
     bool has_symbolic_link = false;
@@ -149,6 +162,13 @@ class RenameGuard {
   Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
   Task<Status> check_source_change(pid_t thread_id, const History& history, InodeId inode);
   Task<Status> check_unknown_source(pid_t thread_id, const History& history, InodeId inode);
+  bool may_have_cached_source(const History& history) const;
+  Task<Status> check_cached_source(pid_t thread_id, const History& history, InodeId inode);
+  // Restarts the call of the current lookup, which has found `inode`, unless that could detach
+  // mounts.
+  Status restart_unless_mounted(pid_t thread_id, const History& history, InodeId inode);
+  // Whether the kernel may have used a cached directory instead of the result of `lookup`.
+  bool is_replaced_by_cache(const Lookup& lookup) const;
   Task<bool> have_coexisted(const History& history, InodeId inode);
   std::shared_ptr<const InodeId> adopt_reference(InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
@@ -157,6 +177,7 @@ class RenameGuard {
 
   FileSystem& file_system_;
   NodeTable& nodes_;
+  const EntryCache& entry_cache_;
   ThreadMap<History> histories_;
   uint64_t lookup_count_ = 0;
   bool is_move_in_progress_ = false;

@@ -21,12 +21,19 @@ inline constexpr Duration kThreadStartRetryInterval = std::chrono::seconds(1);
 // polls, so their number does not slow the event loop.
 Task<bool> acquire_thread_slot(std::counting_semaphore<>& thread_slots, Instant deadline);
 
-// Calls `function` on a new thread, as soon as `thread_slots` has a unit and the system permits a
-// thread. Returns nullopt at `deadline`. The thread may outlive the task, so `function` must own
-// its data and `thread_slots` must be static.
-//
 // The thread shares no descriptor with the daemon. After SIGKILL it would otherwise keep the FUSE
 // device open, and wait forever for the reply to its own request.
+template <typename Function>
+Status start_helper_thread(Function function) {
+  return start_detached_thread([function = std::move(function)] {
+    close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
+    function();
+  });
+}
+
+// Calls `function` on a helper thread, as soon as `thread_slots` has a unit and the system permits
+// a thread. Returns nullopt at `deadline`. The thread may outlive the task, so `function` must own
+// its data and `thread_slots` must be static.
 template <typename Function>
 Task<std::optional<std::invoke_result_t<Function>>> run_blocking_call(
     std::counting_semaphore<>& thread_slots, Instant deadline, Function function) {
@@ -34,7 +41,6 @@ Task<std::optional<std::invoke_result_t<Function>>> run_blocking_call(
       std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(std::move(function));
   auto result = task->get_future();
   const auto run_task = [&thread_slots, task] {
-    close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
     (*task)();
     thread_slots.release();
   };
@@ -43,7 +49,7 @@ Task<std::optional<std::invoke_result_t<Function>>> run_blocking_call(
     if (!has_slot) {
       co_return std::nullopt;
     }
-    const Status status = start_detached_thread(run_task);
+    const Status status = start_helper_thread(run_task);
     if (status) {
       break;
     }

@@ -355,6 +355,12 @@ void ConnectionState::record_name(const KernelNode& node) {
   }
 }
 
+void ConnectionState::record_cached_directory(NodeId node) {
+  if (NodeRecord* const record = nodes_.find_record(node)) {
+    record->may_be_cached = true;
+  }
+}
+
 void ConnectionState::record_append_offsets(NodeId node, SizeBounds offsets) {
   if (NodeRecord* const record = nodes_.find_record(node)) {
     record->append_offsets = offsets;
@@ -394,9 +400,9 @@ ByteSpan ConnectionState::get_message(const RequestRecord& request) const {
 }
 
 std::vector<NodeId> ConnectionState::list_nodes_with_pages() const {
-  std::vector<NodeId> ids;
+  std::vector<NodeId> ids = {kRootNodeId};
   for (const NodeRecord* const node : nodes_.list_records()) {
-    if (node->may_have_pages) {
+    if (node->may_have_pages || node->may_be_cached) {
       ids.push_back(node->id);
     }
   }

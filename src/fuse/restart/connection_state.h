@@ -27,7 +27,8 @@ struct NodeRecord {
   // The thread whose CREATE has made this node, until its next GETATTR here has been answered.
   uint32_t opening_thread_id = 0;
   bool may_have_pages = false;
-  bool is_shared = false;  // As in NodeTable.
+  bool may_be_cached = false;  // A directory whose entry or attributes have had a timeout.
+  bool is_shared = false;      // As in NodeTable.
   // The offsets that the kernel may have chosen for an append; see kernel_size.h.
   SizeBounds append_offsets{0, INT64_MAX};
   uint64_t lookup_count = 0;
@@ -112,6 +113,7 @@ class ConnectionState {
 
   // Follows the creation of `node`, and each change of its name.
   void record_name(const KernelNode& node);
+  void record_cached_directory(NodeId node);
   void record_append_offsets(NodeId node, SizeBounds offsets);
   void record_journal_outcome(const SlotOutcome& outcome);
 
@@ -121,7 +123,7 @@ class ConnectionState {
   ByteSpan get_message(const RequestRecord& request) const;
   // In the order of their IDs.
   std::vector<RequestRecord*> list_requests() const;
-  // Any process may call this one.
+  // Also lists the directories that may have cached attributes. Any process may call this one.
   std::vector<NodeId> list_nodes_with_pages() const;
   const NodeRecord* find_node(NodeId node) { return nodes_.find_record(node); }
   SizeBounds get_append_offsets(NodeId node);

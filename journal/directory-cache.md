@@ -1,0 +1,90 @@
+# The kernel caches directories
+
+## Problem
+
+Since [bug 41](bugs/41-path-leads-to-other-directory.md) every reply had timeout 0. Each component of a path then costs a GETATTR and a LOOKUP, and a
+delivery walks three paths: 22 requests into a top-level directory, and 40 into `domain/user/Maildir`. A prototype with an incoherent cache
+raised 64 nodes from 12,900 to 19,000 deliveries a second. [The first cache](directory-entries.md) had failed in three ways:
+
+- A cached entry answered a lookup of the helper that follows a move, which then moved the wrong dentry (41).
+- A timeout starts when its caller runs again, so the node cannot wait it out without knowing when that was.
+- A LOOKUP's incomplete attributes reached `stat`, and a cached ACL outlived the lease ([58](bugs/58-wrong-directory-attributes.md)).
+
+## Result
+
+Requests for one delivery by the owner (`CountBudgetTest`):
+
+| Cached | Top-level directory | Maildir of mode 0700 | Pings with `stoppable` |
+| --- | --- | --- | --- |
+| Nothing | 22 | 40 | 17; 36 |
+| Entries, as with `stoppable` | 19 | 28 | 14; 23 |
+| Entries and attributes, as with a trusted lease | 16 | 16 | |
+
+## Entries
+
+**Only a helper thread gets a timeout**, so the node knows when it has started. Other replies have timeout 0, which can only shorten it.
+
+### Which lock
+
+| Option | Verdict |
+| --- | --- |
+| A cache lock for each directory, which a rename or `rmdir` takes first | The plan. It protects the entry, but not the kernel's ancestry check: a cached source sends no LOOKUP, so a moved directory between it and the other parent gives a wrong EINVAL or ENOTEMPTY. A move would need the locks of all ancestors |
+| **The inode lock, which `MoveWatcher` holds for every known directory anyway** | Chosen. No message, no new lock and no change in any transaction. The mount hears of *every* move that concerns it before the commit, so it also ends the timeouts of that directory's ancestors and descendants |
+
+The first cache had rejected the inode lock, because `utimes` would wait for every kernel. That is still so, but only for a cached directory or one with
+known children, and for one helper thread instead of a timeout. The changer holds its parents' locks meanwhile, so ending a timeout must need no lock.
+
+No timeout is granted while a watch lacks its guard or a dentry is to be checked. So every cached entry is right whenever the move helper runs, which excludes 41.
+After a move that the mount has had to follow, that lasts up to a second.
+
+### Ending a timeout
+
+| Option | Verdict |
+| --- | --- |
+| Wait | 2 s for each change. It remains the fallback if no path leads to the mount |
+| `FUSE_EXPIRE_ONLY` | Waits for the parent's `i_rwsem`, which the changing call itself may hold |
+| `statx` that gets ESTALE, and so repeats its LOOKUP | Works, but its walk needs permission checks, whose cluster locks the changer may hold |
+| **`open_by_handle_at`** | Chosen. `fuse_get_dentry` sets the timeout to 0 as a side effect, in Linux 6.1 and 6.12 by their source and on 7.3 by test. It was found while fixing [bug 30](bugs/30-getcwd-after-move.md#the-helpers-walk). It is undocumented, so CI checks it on each kernel |
+
+The same side effect means that the helper that grants must walk through cached directories and cannot open them by ID.
+
+### No timeout depends on the lease
+
+The plan was to end each timeout before the lease. That cannot be done: a node that is paused between its check of the clock and its reply starts
+a full timeout when it resumes. But the kernel checks the parent's permissions before it uses an entry. That GETATTR confirms the admission, and after
+the loss of a session it waits until all timeouts have ended. A restarted process finds the directories in its `NodeRecord`s. So a timeout can last 2 s with any lease and any
+clock, and an abandonment waits for nothing.
+
+### Renewal
+
+There is none. 12 lookups in 250 ms start a helper, and 3 suffice just after an expiry. An idle mount has no timer and no request. At most eight helpers start in a second.
+
+## Attributes
+
+`FUSE_NOTIFY_INVAL_INODE` never blocks, and makes the kernel discard the replies to all earlier requests. So attributes need no helper: during a *period*, in which
+the node holds the inode and the root page shared, any GETATTR gets a timeout. The first request for either lock ends the period with one write to the device.
+The notifier process, which already drops the pages of a paused node, invalidates once more before the trusted lease ends. That covers a timeout that started late, and ACLs, which have none.
+A period starts after 16 GETATTRs with one ctime and no LOOKUP.
+
+- **ACLs** are cached during a period, so another user's walk needs no GETXATTR there. Elsewhere each permission check drops them anyway (`fuse_perm_getattr`), so no more can be saved.
+- **A `stat` can read the kernel's inode after it has found the cache valid**, and after a LOOKUP has overwritten it. Replies without times and link count
+  therefore carry the last cached ones.
+- **`tmp/` and `new/` stay uncached.** A local create or rename invalidates all attributes of its parents, and a permission check cannot be cached without `stat`.
+
+## What the missing requests had been doing
+
+| Mechanism | Relied on | Now |
+| --- | --- | --- |
+| `RenameGuard`: two adjacent lookups are a source and a target | A GETATTR before every other lookup | In a directory with a recent period, it reads the caller's stack before it deviates. It restarts the call if the two names are equal |
+| `RenameGuard`: the source vanished before the target appeared | The source's LOOKUP | A rename is restarted if a revoked entry has its source's name, and was valid after the thread's previous request |
+| The nodes that a RENAME or RMDIR has looked up | The thread's last lookups being of this call | They are ignored if another node of that name has had a timeout |
+| Deferred lookup errors | The next GETATTR | They end the period, and prevent a new one |
+| `WalkBarrier` | A GETATTR of the parent | The first rename with a mount below it excludes both parents for good, and waits 2 s if they were cached, which is the barrier's own limit |
+
+## What remains
+
+- If the notifier is frozen together with the node, as by a cgroup freezer, a cached directory's ACL stays readable through a descriptor past the lease. Attributes still end by their timeout, unless that started late.
+- Like the walk barrier, the guard gives a thread that has sent no request 2 s from its use of a cache to its first lookup.
+- A rename of a cached source onto a known directory is not restarted, because that would detach mounts.
+- A helper of a killed process that has its reply must run before the next process has joined, which takes a lease.
+- The helper holds a descriptor of the mount for a fraction of a millisecond, in which `umount` gives EBUSY.

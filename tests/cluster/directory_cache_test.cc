@@ -1,0 +1,324 @@
+// The kernel's cache of the entries and attributes of directories, in both clock modes.
+// busy_directory_test.cc has the results of single calls after each kind of change.
+
+#include <sys/mount.h>
+#include <sys/xattr.h>
+
+#include <atomic>
+#include <random>
+
+#include "cluster/cached_paths.h"
+#include "cluster/cpu_occupation.h"
+#include "cluster/hidden_callers.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+using std::filesystem::create_directories;
+
+const User kUser{1000, 1000};
+
+class DirectoryCacheTest : public ClusterTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    start_cluster(
+        {.node_count = 3, .lock_server_count = 1, .mounts_per_node = 2, .clock_mode = GetParam()});
+    local = get_mount(0);
+    remote = get_mount(1);
+  }
+
+  static bool is_continuous() { return GetParam() == "continuous"; }
+
+  // The requests of node 0 during `function`.
+  uint64_t count_requests(const std::function<void()>& function) {
+    const uint64_t initial_count = query_counter("node-0", "fuse.requests");
+    function();
+    return query_counter("node-0", "fuse.requests") - initial_count;
+  }
+
+  // Returns when an open of `relative_path` on the first mount needs no LOOKUP.
+  void cache_local_directory(const Path& relative_path) {
+    if (is_continuous()) {
+      cache_directory(local / relative_path);
+      return;
+    }
+    constexpr uint64_t kOpenCount = 20;
+    const auto open_directory = [&] {
+      for (uint64_t count = 0; count < kOpenCount; ++count) {
+        open_file(local / relative_path, O_PATH);
+      }
+    };
+    const uint64_t depth = std::ranges::distance(relative_path);
+    ASSERT_TRUE(wait_until([&] { return count_requests(open_directory) == kOpenCount * depth; }));
+  }
+
+  Path local;
+  Path remote;
+};
+
+TEST_P(DirectoryCacheTest, IdleMountGetsNoRequestAndItsTimeoutsEnd) {
+  create_directories(local / "a/b");
+  cache_local_directory("a/b");
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(count_requests([] { std::this_thread::sleep_for(2500ms); }), 0);
+  EXPECT_EQ(count_requests([&] { open_file(local / "a/b", O_PATH); }), 4);
+}
+
+TEST_P(DirectoryCacheTest, MoveEndsATimeoutWithoutWaitingForIt) {
+  for (const Path& mount : {remote, Path(local.string() + ".1"), local}) {
+    create_directories(local / "a/old");
+    cache_local_directory("a/old");
+    const uint64_t initial_count = query_counter("node-0", "fuse.revoked_entries");
+    ASSERT_EQ(try_rename(mount / "a/old", mount / "a/new"), 0);
+    EXPECT_EQ(try_open(local / "a/old", O_PATH), ENOENT);
+    EXPECT_GT(query_counter("node-0", "fuse.revoked_entries"), initial_count);
+    cache_local_directory("a/new");
+    ASSERT_EQ(get_errno(rmdir((mount / "a/new").c_str())), 0);
+    EXPECT_EQ(try_open(local / "a/new", O_PATH), ENOENT);
+  }
+  EXPECT_EQ(query_counter("node-0", "fuse.waits_for_entry_expiry"), 0);
+}
+
+TEST_P(DirectoryCacheTest, RemovalWaitsForTheExpiryIfNoPathLeadsToTheMount) {
+  create_directories(local / "old");
+  const FileDescriptor root = open_file(local, O_PATH);
+  cache_local_directory("old");
+  ASSERT_EQ(mount("none", local.c_str(), "tmpfs", 0, nullptr), 0);
+  EXPECT_EQ(get_errno(rmdir((remote / "old").c_str())), 0);
+  EXPECT_FALSE(FileDescriptor(openat(root.get(), "old", O_PATH | O_CLOEXEC)));
+  EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
+  EXPECT_EQ(query_counter("node-0", "fuse.waits_for_entry_expiry"), 1);
+}
+
+// The target's lookup waits for node 2 while the source, which has had no lookup, is removed.
+TEST_P(DirectoryCacheTest, RenameOfACachedSourceSeesNoTargetThatAppearedAfterItsRemoval) {
+  create_directories(local / "from/source");
+  create_directories(local / "to");
+  const FileDescriptor from = open_file(local / "from", O_PATH);
+  const FileDescriptor to = open_file(local / "to", O_PATH);
+  const FileDescriptor remote_from = open_file(remote / "from", O_PATH);
+  const FileDescriptor other_to = open_file(get_mount(2) / "to", O_PATH);
+  cache_local_directory("from/source");
+  ASSERT_EQ(get_errno(mknodat(other_to.get(), "other", S_IFREG | 0644, 0)), 0);
+  pause_process("node-2");
+  auto result = std::async(std::launch::async, [&] {
+    return get_errno(renameat2(from.get(), "source", to.get(), "target", RENAME_NOREPLACE));
+  });
+  EXPECT_EQ(result.wait_for(30ms), std::future_status::timeout);
+  auto removal = std::async(std::launch::async, [&] {
+    return get_errno(unlinkat(remote_from.get(), "source", AT_REMOVEDIR));
+  });
+  EXPECT_TRUE(wait_until([&] { return list_names(remote.string() + ".1/from").empty(); }));
+  pause_process("node-0");
+  signal_process("node-2", SIGCONT);
+  EXPECT_TRUE(wait_until_node_is_absent(0));
+  write_file(remote / "to/target", "");
+  signal_process("node-0", SIGCONT);
+  EXPECT_EQ(removal.get(), 0);
+  EXPECT_EQ(result.get(), ENOENT);
+}
+
+// Each variable is a property of its own directory below "top". A call must show a version that is
+// no older than one which any call had shown, or set, before its start.
+class DirectoryHistory {
+ public:
+  enum Variable : uint8_t { kIdentity, kName, kMode, kLinkCount, kAccess, kVariableCount };
+
+  explicit DirectoryHistory(const Path& mount) {
+    for (const char* name : {"0", "exchanged", "1/old", "2", "3", "4/inner"}) {
+      create_directories(mount / "top" / name);
+    }
+    for (const char* name : {"top", "top/2", "top/4"}) {
+      std::filesystem::permissions(mount / name, std::filesystem::perms(0755));
+    }
+    first_inode_number_ = get_status(mount / "top/0").st_ino;
+  }
+
+  // The path that must be cached for a change of `variable` to meet the cache.
+  Path get_used_path(Variable variable) const {
+    const Path path = Path("top") / std::to_string(variable);
+    if (variable == kName) {
+      return path / (versions_[kName].started % 2 == 0 ? "old" : "new");
+    }
+    return variable == kAccess ? path / "inner" : path;
+  }
+
+  void change_variable(const Path& mount, Variable variable) {
+    const Path path = mount / "top" / std::to_string(variable);
+    const bool is_odd = ++versions_[variable].started % 2 != 0;
+    if (variable == kIdentity) {
+      EXPECT_EQ(try_rename(path, mount / "top/exchanged", RENAME_EXCHANGE), 0);
+    } else if (variable == kName) {
+      EXPECT_EQ(try_rename(path / (is_odd ? "old" : "new"), path / (is_odd ? "new" : "old")), 0);
+    } else if (variable == kMode) {
+      EXPECT_EQ(chmod(path.c_str(), is_odd ? 0711 : 0755), 0);
+    } else if (variable == kLinkCount) {
+      const Path child = path / "child";
+      EXPECT_EQ(is_odd ? mkdir(child.c_str(), 0755) : rmdir(child.c_str()), 0);
+    } else {
+      run_checked_command({"setfacl", is_odd ? "-m" : "-x", is_odd ? "u:1000:r" : "u:1000", path});
+    }
+    versions_[variable].shown = versions_[variable].started.load();
+  }
+
+  // Requires the credentials of kUser.
+  void check_variable(const Path& mount, Variable variable) {
+    Versions& versions = versions_[variable];
+    const uint64_t min_version = versions.shown;
+    const bool is_odd = is_version_odd(mount / "top" / std::to_string(variable), variable);
+    const uint64_t version = min_version + ((min_version % 2 != 0) != is_odd ? 1 : 0);
+    ASSERT_LE(version, versions.started) << mount << ", variable " << int{variable};
+    uint64_t expected = min_version;
+    versions.shown.compare_exchange_strong(expected, version);
+  }
+
+ private:
+  struct Versions {
+    std::atomic<uint64_t> started = 0;
+    std::atomic<uint64_t> shown = 0;
+  };
+
+  bool is_version_odd(const Path& path, Variable variable) const {
+    if (variable == kName || variable == kAccess) {
+      try_open(path / "new", O_PATH);  // Keeps that name cached while it exists.
+      const int error = try_open(path / (variable == kName ? "old" : "inner"), O_PATH);
+      EXPECT_THAT(error, testing::AnyOf(0, variable == kName ? ENOENT : EACCES));
+      return error != 0;
+    }
+    const struct stat status = get_status(path);
+    if (variable == kLinkCount) {
+      EXPECT_THAT(status.st_nlink, testing::AnyOf(2, 3));
+      return status.st_nlink == 3;
+    }
+    return variable == kMode ? (status.st_mode & 0777) == 0711
+                             : status.st_ino != first_inode_number_;
+  }
+
+  ino_t first_inode_number_ = 0;
+  std::array<Versions, kVariableCount> versions_;
+};
+
+TEST_P(DirectoryCacheTest, HistoryWithMovesStarvedCallersPausesAndRestartsIsLinearizable) {
+  using Variable = DirectoryHistory::Variable;
+  DirectoryHistory history(local);
+  const std::array<Path, 4> mounts = {remote, local, local.string() + ".1", get_mount(2)};
+  const int cpu = sched_getcpu();
+  std::vector<std::jthread> observers;
+  for (size_t index = 0; index <= mounts.size(); ++index) {
+    observers.emplace_back([&, index](const std::stop_token& stop) {
+      if (index == mounts.size()) {
+        pin_thread(cpu);
+      }
+      const Path& mount = index == mounts.size() ? local : mounts[index];
+      run_as_user(kUser, [&] {
+        for (size_t step = 0; !stop.stop_requested() && !HasFailure(); ++step) {
+          history.check_variable(mount, Variable(step % Variable::kVariableCount));
+          std::this_thread::sleep_for(200us);
+        }
+      });
+    });
+  }
+  std::mt19937 random(1);
+  uint64_t cached_change_count = 0;
+  for (uint64_t round = 0; round < select_size(30, 900) && !HasFailure(); ++round) {
+    const auto variable = Variable(round % Variable::kVariableCount);
+    const uint64_t initial_count = query_counter("node-0", "fuse.cached_entries");
+    if (is_continuous()) {
+      cache_directory(local / history.get_used_path(variable));
+    } else {
+      // The observers' requests hide those of cache_local_directory.
+      ASSERT_TRUE(wait_until(
+          [&] { return query_counter("node-0", "fuse.cached_entries") > cached_change_count; }));
+      cached_change_count = initial_count;
+    }
+    if (round % 6 == 5) {
+      pause_process("node-0");
+      for (size_t other = 0; other < Variable::kVariableCount; ++other) {
+        history.change_variable(remote, Variable(other));
+      }
+      if (round % 12 == 5) {
+        signal_process("node-0", SIGCONT);
+      } else {
+        crash_node_process("node-0");
+      }
+      continue;
+    }
+    std::jthread occupant = round % 3 == 0 ? occupy_cpu(cpu) : std::jthread();
+    auto change = std::async(std::launch::async, [&, index = random() % mounts.size()] {
+      history.change_variable(mounts[index], variable);
+    });
+    change.wait_for(100ms);
+    occupant = {};
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, DirectoryCacheTest, testing::Values("stoppable", "continuous"),
+                         [](const auto& mode) { return mode.param; });
+
+class AttributeCacheTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    create_directories(get_mount(0) / "parent/directory");
+    local = get_mount(0) / "parent/directory";
+    remote = get_mount(1) / "parent/directory";
+  }
+
+  static int read_acl(const FileDescriptor& file) {
+    return get_errno(fgetxattr(file.get(), "system.posix_acl_access", nullptr, 0));
+  }
+
+  Path local;
+  Path remote;
+};
+
+TEST_F(AttributeCacheTest, AnotherUsersWalkNeedsNoRequestForAnAcl) {
+  const FileDescriptor parent = open_file(local.parent_path(), O_PATH);
+  run_as_user(kUser, [&] {
+    EXPECT_TRUE(wait_until([&] {
+      for (int count = 0; count < 20; ++count) {
+        get_status(local / ".");
+      }
+      return is_cached(Path("directory/."), parent.get());
+    }));
+  });
+}
+
+// The kernel's ACLs have no timeout.
+TEST_F(AttributeCacheTest, DescriptorHasNoOldAclOnAPausedOrRestartedNode) {
+  const FileDescriptor directory = open_file(local, O_DIRECTORY);
+  for (const bool is_restart : {false, true}) {
+    cache_directory(local / ".");
+    EXPECT_EQ(read_acl(directory), is_restart ? 0 : ENODATA);
+    pause_process("node-0");
+    auto cached_result = std::async(std::launch::async, [&] { return read_acl(directory); });
+    EXPECT_EQ(cached_result.wait_for(500ms), std::future_status::ready);
+    if (is_restart) {
+      crash_node_process("node-0");
+      run_checked_command({"setfacl", "-b", remote});
+    } else {
+      run_checked_command({"setfacl", "-m", "u:1000:r", remote});
+    }
+    auto result = std::async(std::launch::async, [&] { return read_acl(directory); });
+    result.wait_for(100ms);
+    signal_process("node-0", SIGCONT);
+    EXPECT_EQ(result.get(), is_restart ? ENODATA : 0);
+  }
+}
+
+// No permission check then separates the lookups of two calls, as none does those of a rename.
+TEST_F(AttributeCacheTest, LookupAfterThatOfARemovedFileFindsItsName) {
+  const FileDescriptor directory = open_file(local, O_PATH);
+  const FileDescriptor parent = open_file(local.parent_path(), O_PATH);
+  write_file(remote / "existing", "");
+  write_file(remote / "../removed", "");
+  cache_directory(local / ".");
+  const FileDescriptor removed(openat(parent.get(), "removed", O_PATH | O_CLOEXEC));
+  ASSERT_TRUE(removed);
+  std::filesystem::remove(remote / "../removed");
+  EXPECT_TRUE(FileDescriptor(openat(directory.get(), "existing", O_PATH | O_CLOEXEC)));
+}
+
+}  // namespace
+}  // namespace tandemfs
