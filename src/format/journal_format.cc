@@ -8,6 +8,7 @@
 #include "base/bit_correction.h"
 #include "base/checksum.h"
 #include "format/page_address.h"
+#include "format/page_delta.h"
 
 namespace tandemfs {
 namespace {
@@ -180,6 +181,7 @@ std::optional<RecordBody> decode_record_body(const Superblock& superblock,
     const auto page = ByteReader(reader.get_remaining()).read_struct<PageHeader>();
     const auto image = page ? reader.read_bytes(page->image_bytes) : std::nullopt;
     if (!image || !is_valid_image(*image, page->address, superblock.volume_id) ||
+        (is_delta(*image) && !is_valid_delta(*image)) ||
         !is_page_address(superblock, page->type, page->address) ||
         !addresses.insert(page->address).second) {
       return std::nullopt;

@@ -77,7 +77,7 @@ struct RecordBlock : BlockDescriptor {
 
 // The content of a record. It does not own the bytes.
 struct RecordBody {
-  std::vector<ByteSpan> images;
+  std::vector<ByteSpan> images;  // Whole images and deltas.
   std::vector<RecordBlock> blocks;
 };
 

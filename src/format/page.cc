@@ -5,13 +5,10 @@
 #include "base/checksum.h"
 
 namespace tandemfs {
-namespace {
 
 uint64_t compute_page_checksum(ByteSpan image, uint64_t volume_id) {
   return compute_checksum(image.subspan(sizeof(PageHeader::checksum)), volume_id);
 }
-
-}  // namespace
 
 Bytes encode_empty_page(PageType type) {
   Bytes image;
@@ -39,7 +36,8 @@ bool is_valid_image(ByteSpan image, uint64_t address, uint64_t volume_id) {
 
 std::optional<ByteSpan> extract_image(ByteSpan page, uint64_t address, uint64_t volume_id) {
   const auto header = ByteReader(page).read_struct<PageHeader>();
-  if (!header || page.size() != get_page_bytes(header->type) || header->image_bytes > page.size()) {
+  if (!header || page.size() != get_page_bytes(header->type) || header->image_bytes > page.size() ||
+      header->delta_result_bytes != 0) {
     return std::nullopt;
   }
   static constexpr std::array<uint8_t, kBlockBytes> kZeros{};

@@ -37,7 +37,7 @@ struct PageHeader {
   uint64_t version = 0;
   PageType type{};
   uint16_t image_bytes = 0;
-  uint32_t reserved = 0;
+  uint32_t delta_result_bytes = 0;  // 0 except in a delta; see page_delta.h.
 };
 
 constexpr uint64_t get_page_bytes(PageType type) {
@@ -54,6 +54,8 @@ inline PageHeader get_page_header(ByteSpan image) {
 
 // Returns an unsealed image with no body.
 Bytes encode_empty_page(PageType type);
+
+uint64_t compute_page_checksum(ByteSpan image, uint64_t volume_id);
 
 // Sets the address, version, length and checksum of an encoded image.
 void seal_page(Bytes& image, uint64_t address, uint64_t version, uint64_t volume_id);

@@ -133,10 +133,12 @@ class RingJournal final : public Journal {
     }
     const uint64_t sequence = get_appended_sequence();
     for (const PageUpdate& page : pages) {
-      add_entry(page.owner, {{get_page_header(*page.image).address, page.image, sequence}});
+      add_entry(page.owner,
+                {{get_page_header(*page.image).address, page.image, sequence}, page.base});
     }
     for (const DataUpdate& block : data) {
       add_entry(block.owner, {{block.address, block.block, sequence, /*is_data=*/true},
+                              /*base=*/nullptr,
                               block.inode_address,
                               block.data_epoch});
     }
@@ -241,6 +243,9 @@ class RingJournal final : public Journal {
     WriteBack::AppendedUpdate& latest =
         write_back_.begin_append(owner, entry.address, entry.sequence);
     if (latest.sequence != entry.sequence) {
+      if (latest.content && !entry.is_data) {
+        entry.base = std::move(latest.content);
+      }
       latest = {entry.content, entry.sequence, record.entries.size()};
       record.entries.push_back(std::move(entry));
       return;
@@ -249,6 +254,7 @@ class RingJournal final : public Journal {
     RecordEntry& replaced = record.entries[latest.entry_index];
     record.max_body_bytes -= replaced.get_max_encoded_bytes();
     undurable_bytes_ -= replaced.get_max_encoded_bytes();
+    entry.base = std::move(replaced.base);
     replaced = std::move(entry);
   }
 

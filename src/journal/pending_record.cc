@@ -1,14 +1,38 @@
 #include "journal/pending_record.h"
 
+#include "base/counter.h"
+#include "format/page_delta.h"
+
 namespace tandemfs {
+namespace {
+
+Counter delta_count("journal.deltas");
+
+void append_page(RecordEntry& entry, uint64_t volume_id, Bytes& output) {
+  const ByteSpan image = *entry.content;
+  const size_t start = output.size();
+  if (entry.base && can_encode_delta(*entry.base, image)) {
+    entry.sectors = append_delta(*entry.base, image, volume_id, output);
+    entry.base.reset();
+    // A short image stays whole, so that it depends on neither the disk nor another record.
+    if (image.size() > kSectorBytes && output.size() - start < image.size()) {
+      delta_count.add();
+      return;
+    }
+    output.resize(start);
+  }
+  append_bytes(output, image);
+}
+
+}  // namespace
 
 void PendingRecord::encode(RecordHeader header, const JournalArea& area) {
   encoded.reserve(get_record_bytes(max_body_bytes));
   encoded.resize(sizeof(RecordHeader));
-  for (const RecordEntry& entry : entries) {
+  for (RecordEntry& entry : entries) {
     if (!entry.is_data) {
       ++header.page_count;
-      append_bytes(encoded, *entry.content);
+      append_page(entry, area.get_superblock().volume_id, encoded);
     }
   }
   for (const RecordEntry& entry : entries) {

@@ -8,6 +8,7 @@
 namespace tandemfs {
 
 struct RecordEntry : HomeUpdate {
+  SharedBytes base;  // Of a page: its image before this record, or null.
   // For data only.
   uint64_t inode_address = 0;
   uint64_t data_epoch = 0;
@@ -16,7 +17,8 @@ struct RecordEntry : HomeUpdate {
 };
 
 struct PendingRecord {
-  // Sets `encoded`. `header` needs its journal id and its two sequences.
+  // Sets `encoded` and the changed sectors of the pages. `header` needs its journal id and its two
+  // sequences.
   void encode(RecordHeader header, const JournalArea& area);
   // Returns the request that writes `part` of `encoded`, whose segments it stores in `segments`.
   WriteBatch make_batch(const JournalArea::RingPart& part, bool has_mirror,

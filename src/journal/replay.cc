@@ -145,7 +145,7 @@ Task<Status> scan_journal(OpenJournal& journal, ReplayPlan& plan) {
   }
 }
 
-Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal,
+Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal, const ReplayPlan& plan,
                            const ReplayPlan::Selection& selection) {
   const uint32_t slot = journal.area.get_slot();
   auto selected = selection.lower_bound({slot, 0});
@@ -171,7 +171,7 @@ Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal,
           fmt::format("record {} in the journal of slot {} changed during replay", sequence, slot));
     }
     if (sequence == selected->first.sequence) {
-      writes.add_record(*body, selected->second);
+      plan.collect_writes(*body, selected->second, writes);
       ++selected;
     }
   }
@@ -234,7 +234,7 @@ Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) 
   log_progress("selected the writes");
 
   const auto apply = [&](size_t index) {
-    return apply_journal(device, journals[index], selection);
+    return apply_journal(device, journals[index], plan, selection);
   };
   CO_TRY(co_await run_concurrently(journals.size(), kJournalConcurrency, apply));
   CO_TRY(co_await device.flush());

@@ -1,6 +1,7 @@
 #include "journal/replay_plan.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -19,21 +20,22 @@ Counter converted_block_count("replay.images_in_converted_blocks");
 Counter stale_epoch_count("replay.blocks_of_stale_epochs");
 Counter intact_block_count("replay.blocks_found_at_home");
 Counter invalid_page_count("replay.invalid_pages_replaced");
+Counter torn_page_count("replay.invalid_pages_rebuilt_from_deltas");
 
 }  // namespace
 
-void SelectedWrites::add_record(const RecordBody& body, std::span<const uint64_t> addresses) {
-  const auto copy_bytes = [](ByteSpan bytes) {
-    return share_bytes(Bytes(bytes.begin(), bytes.end()));
-  };
+void ReplayPlan::collect_writes(const RecordBody& body, std::span<const uint64_t> addresses,
+                                SelectedWrites& writes) const {
   for (const RecordBlock& block : body.blocks) {
     if (std::ranges::binary_search(addresses, block.address)) {
-      blocks.push_back({block.address, kBlockBytes, copy_bytes(block.content)});
+      writes.blocks.push_back(
+          {block.address, kBlockBytes, share_bytes({block.content.begin(), block.content.end()})});
     }
   }
   for (const ByteSpan image : body.images) {
-    if (std::ranges::binary_search(addresses, get_page_header(image).address)) {
-      pages.push_back(make_page_write(copy_bytes(image)));
+    const uint64_t address = get_page_header(image).address;
+    if (std::ranges::binary_search(addresses, address)) {
+      writes.pages.push_back(make_page_write(pages_.at(address).rebuilt.bytes));
     }
   }
 }
@@ -43,9 +45,9 @@ Status ReplayPlan::add_record(RecordId record, const RecordBody& body) {
   for (const ByteSpan image : body.images) {
     const PageHeader header = get_page_header(image);
     PageState& page = pages_[header.address];
+    page.history.add_change(record, image);
     if (header.version > page.journal.version) {
-      page = {.journal = summarize_image(image), .record = record};
-      record_layout(image);
+      page.journal = summarize_image(image);  // No inode has a delta.
     }
     if (!body.blocks.empty() && get_required_chunk_kind(header.type) == ChunkKind::kInodes) {
       inode_versions[header.address] = header.version;
@@ -81,16 +83,27 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_writes(BlockDevice& devic
 
   Selection selection;
   for (const auto& [address, page] : pages_) {
-    if (!tolerates_corrupt_headers_ && get_required_chunk_kind(page.journal.type) &&
+    if (!tolerates_damage_ && get_required_chunk_kind(page.journal.type) &&
         !layouts_.contains(get_header_address(address))) {
       co_return make_error(
           EIO, fmt::format("the chunk header at {:#x} is corrupt, and a journal holds pages of "
                            "that chunk",
                            get_header_address(address)));
     }
-    if (is_page_needed(address, page)) {
+    if (!is_page_needed(address, page)) {
+      continue;
+    }
+    if (page.rebuilt.bytes) {
       invalid_page_count.add(page.disk.version == 0 ? 1 : 0);
-      selection[page.record].push_back(address);
+      selection[page.rebuilt.record].push_back(address);
+    } else if (page.disk.version == 0) {
+      // It stays invalid, so only its readers fail.
+      spdlog::error("corrupt metadata page at offset {0} ({0:#x}); run tandemfs fsck", address);
+    } else if (!tolerates_damage_) {
+      co_return make_error(
+          EIO, fmt::format("the page at {:#x} has version {}, and the journals lack a change "
+                           "between that and version {}",
+                           address, page.disk.version, page.journal.version));
     }
   }
   CO_TRY(co_await select_blocks(device, &ReplayPlan::is_block_needed, selection));
@@ -112,8 +125,8 @@ std::vector<ExcludedUpdate> ReplayPlan::list_excluded_updates() const {
     }
   };
   for (const auto& [address, page] : pages_) {
-    if (page.journal.version > page.disk.version) {
-      add_if_excluded(page.record, address, address);
+    if (page.rebuilt.bytes) {
+      add_if_excluded(page.rebuilt.record, address, address);
     }
   }
   for (const BlockState& block : blocks_) {
@@ -134,7 +147,7 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_missing_updates(BlockDevi
   Selection selection;
   for (const auto& [address, page] : pages_) {
     if (page.journal.version > page.disk.version) {
-      selection[page.record].push_back(address);
+      selection[page.history.find_first_change_after(page.disk.version).record].push_back(address);
     }
   }
   CO_TRY(co_await select_blocks(device, &ReplayPlan::has_current_epoch, selection));
@@ -188,8 +201,6 @@ void ReplayPlan::record_layout(ByteSpan image) {
   }
   if (Result<ChunkLayout> layout = ChunkLayout::decode(image, superblock_.chunk_bytes)) {
     layouts_[header.address] = std::move(*layout);
-  } else {
-    layouts_.erase(header.address);
   }
 }
 
@@ -209,14 +220,31 @@ Task<Status> ReplayPlan::read_disk_pages(BlockDevice& device, std::vector<uint64
         {address, get_page_bytes(image.version == 0 ? PageType::kChunkHeader : image.type)});
   }
   co_return co_await read_ranges(device, ranges, [&](size_t index, ByteSpan page) {
-    if (const auto image = extract_image(page, addresses[index], superblock_.volume_id)) {
-      PageState& state = pages_.at(addresses[index]);
-      state.disk = summarize_image(*image);
-      if (state.disk.version > state.journal.version) {
-        record_layout(*image);
-      }
-    }
+    compare_with_disk(addresses[index], page);
   });
+}
+
+void ReplayPlan::compare_with_disk(uint64_t address, ByteSpan disk_page) {
+  PageState& page = pages_.at(address);
+  const auto disk_image = extract_image(disk_page, address, superblock_.volume_id);
+  if (disk_image) {
+    page.disk = summarize_image(*disk_image);
+  }
+  if (page.journal.version > page.disk.version ||
+      is_bug_planted(PlantedBug::kReplayIgnoresVersion)) {
+    page.rebuilt = page.history.rebuild_last_image(disk_page, superblock_.volume_id);
+    if (!page.rebuilt.bytes && tolerates_damage_) {
+      page.rebuilt =
+          page.history.salvage_image(disk_image.value_or(ByteSpan()), superblock_.volume_id);
+    }
+  }
+  if (page.rebuilt.bytes) {
+    torn_page_count.add(!disk_image && is_delta(*page.history.get_last_change().bytes) ? 1 : 0);
+    page.journal = summarize_image(*page.rebuilt.bytes);
+    record_layout(*page.rebuilt.bytes);
+  } else if (disk_image) {
+    record_layout(*disk_image);
+  }
 }
 
 bool ReplayPlan::is_in_current_use(uint64_t address, const PageState& page) const {

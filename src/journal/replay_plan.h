@@ -1,8 +1,8 @@
 #pragma once
 
-// Decides which page images and data blocks of the journals are written home. It holds a summary
-// of each and not its bytes, so its memory is a small fraction of the journals' size. The rules
-// and the argument for them are in journal/recovery.md and journal/block-conversion.md.
+// Decides which page images and data blocks of the journals are written home. It holds the
+// history of each page, and only a summary of each block. The rules and the argument for them are
+// in journal/recovery.md, journal/block-conversion.md and journal/page-deltas.md.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
@@ -11,22 +11,13 @@
 #include "format/chunk_map.h"
 #include "format/journal_format.h"
 #include "journal/batch_io.h"
+#include "journal/page_history.h"
 
 namespace tandemfs {
-
-struct RecordId {
-  uint32_t slot = 0;
-  uint64_t sequence = 0;
-
-  auto operator<=>(const RecordId&) const = default;
-};
 
 struct SelectedWrites {
   std::vector<DiskWrite> blocks;
   std::vector<DiskWrite> pages;
-
-  // Adds what `body` holds for the sorted `addresses`.
-  void add_record(const RecordBody& body, std::span<const uint64_t> addresses);
 };
 
 // An update that replay omits only because of a chunk header.
@@ -49,11 +40,15 @@ class ReplayPlan {
   // The records of one journal are added in sequence order.
   Status add_record(RecordId record, const RecordBody& body);
 
-  // Makes select_writes exclude the pages of a chunk with a corrupt header, instead of failing.
-  void tolerate_corrupt_headers() { tolerates_corrupt_headers_ = true; }
+  // Makes select_writes exclude the pages of a chunk with a corrupt header, and the deltas that
+  // follow a lost one, instead of failing.
+  void tolerate_damage() { tolerates_damage_ = true; }
 
   // Compares the added records with the disk.
   Task<Result<Selection>> select_writes(BlockDevice& device);
+  // Adds the writes of the sorted `addresses`, which have been selected from the record `body`.
+  void collect_writes(const RecordBody& body, std::span<const uint64_t> addresses,
+                      SelectedWrites& writes) const;
   // For a repair, which does not trust the headers. Call it after select_writes. The blocks of one
   // inode are in journal order.
   std::vector<ExcludedUpdate> list_excluded_updates() const;
@@ -73,7 +68,8 @@ class ReplayPlan {
   struct PageState {
     ImageSummary journal;  // The highest version in any journal.
     ImageSummary disk;
-    RecordId record;
+    PageHistory history;
+    PageHistory::Change rebuilt;  // The image of `journal`, if it is newer and can be rebuilt.
 
     const ImageSummary& get_final() const {
       return journal.version > disk.version ? journal : disk;
@@ -87,8 +83,9 @@ class ReplayPlan {
   };
 
   static ImageSummary summarize_image(ByteSpan image);
-  // Call it with each image that becomes the final one of its address.
+  // Call it with the final image of each address.
   void record_layout(ByteSpan image);
+  void compare_with_disk(uint64_t address, ByteSpan disk_page);
   uint64_t get_header_address(uint64_t unit_address) const;
   Task<Status> read_disk_pages(BlockDevice& device, std::vector<uint64_t> addresses);
   // Whether the final image of `page` belongs to the current use of its block.
@@ -103,7 +100,7 @@ class ReplayPlan {
 
   const Superblock& superblock_;
   bool is_live_;
-  bool tolerates_corrupt_headers_ = false;
+  bool tolerates_damage_ = false;
   boost::unordered_flat_map<uint64_t, PageState> pages_;
   // By address, the final chunk headers that are well-formed.
   boost::unordered_flat_map<uint64_t, ChunkLayout> layouts_;

@@ -151,6 +151,7 @@ Task<Status> plan_journal(BlockDevice& device, const RepairContext& context, uin
 }
 
 Task<Result<SelectedWrites>> read_selected_writes(BlockDevice& device, const JournalArea& area,
+                                                  const ReplayPlan& plan,
                                                   const ReplayPlan::Selection& selection) {
   SelectedWrites writes;
   const std::ranges::subrange records(selection.lower_bound({area.get_slot(), 0}),
@@ -160,16 +161,16 @@ Task<Result<SelectedWrites>> read_selected_writes(BlockDevice& device, const Jou
   }
   SalvagedJournal journal = CO_TRY(co_await read_journal(device, area)).value_or(SalvagedJournal());
   for (const auto& [record, addresses] : records) {
-    writes.add_record(journal.records[record.sequence], addresses);
+    plan.collect_writes(journal.records[record.sequence], addresses, writes);
   }
   co_return writes;
 }
 
 Task<Status> write_selection(BlockDevice& device, const Superblock& superblock,
-                             const ReplayPlan::Selection& selection) {
+                             const ReplayPlan& plan, const ReplayPlan::Selection& selection) {
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
     const JournalArea area(device, superblock, slot);
-    SelectedWrites writes = CO_TRY(co_await read_selected_writes(device, area, selection));
+    SelectedWrites writes = CO_TRY(co_await read_selected_writes(device, area, plan, selection));
     if (!writes.blocks.empty()) {
       // A repetition infers from an inode at home that its data is at home.
       CO_TRY(co_await write_ranges(device, std::move(writes.blocks), kBulkBurstBytes));
@@ -181,7 +182,8 @@ Task<Status> write_selection(BlockDevice& device, const Superblock& superblock,
 }
 
 Task<Status> write_excluded_updates(BlockDevice& device, const RepairContext& context,
-                                    std::vector<ExcludedUpdate> updates) {
+                                    const ReplayPlan& plan) {
+  std::vector<ExcludedUpdate> updates = plan.list_excluded_updates();
   if (updates.empty()) {
     co_return Status();
   }
@@ -195,11 +197,12 @@ Task<Status> write_excluded_updates(BlockDevice& device, const RepairContext& co
   std::vector<DiskWrite> images;
   for (uint32_t slot = 0; slot < context.superblock.slot_count; ++slot) {
     const JournalArea area(device, context.superblock, slot);
-    const SelectedWrites writes = CO_TRY(co_await read_selected_writes(device, area, selection));
+    const SelectedWrites writes =
+        CO_TRY(co_await read_selected_writes(device, area, plan, selection));
     images.insert(images.end(), writes.pages.begin(), writes.pages.end());
   }
   selection = CO_TRY(co_await select_current_updates(device, context, std::move(updates), images));
-  co_return co_await write_selection(device, context.superblock, selection);
+  co_return co_await write_selection(device, context.superblock, plan, selection);
 }
 
 }  // namespace
@@ -207,7 +210,7 @@ Task<Status> write_excluded_updates(BlockDevice& device, const RepairContext& co
 Task<Status> salvage_journals(BlockDevice& device, const RepairContext& context) {
   const Superblock& superblock = context.superblock;
   ReplayPlan plan(superblock, false);
-  plan.tolerate_corrupt_headers();
+  plan.tolerate_damage();
   std::map<uint32_t, JournalHeader> closed_headers;
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
     context.options.on_progress("salvaging journals", slot, superblock.slot_count);
@@ -222,8 +225,8 @@ Task<Status> salvage_journals(BlockDevice& device, const RepairContext& context)
   }
   CO_TRY(co_await device.flush());  // A record can be visible and not yet durable.
   const ReplayPlan::Selection selection = CO_TRY(co_await plan.select_writes(device));
-  CO_TRY(co_await write_selection(device, superblock, selection));
-  CO_TRY(co_await write_excluded_updates(device, context, plan.list_excluded_updates()));
+  CO_TRY(co_await write_selection(device, superblock, plan, selection));
+  CO_TRY(co_await write_excluded_updates(device, context, plan));
   for (const auto& [slot, header] : closed_headers) {
     const JournalArea area(device, superblock, slot);
     CO_TRY(co_await area.write_header(header));

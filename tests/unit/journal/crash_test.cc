@@ -27,6 +27,7 @@ struct Content {
   uint64_t data_epoch = 0;
   uint64_t data_journal_id = 0;
   std::array<std::optional<uint64_t>, kBlocksPerFile> patterns;  // nullopt: unspecified.
+  SharedBytes page_image;                                        // Of a page that has been changed.
 };
 
 // A file or a page, with its lock.
@@ -83,6 +84,9 @@ class CrashScenario : TestVolume {
   }
 
   PageUpdate make_image(const Object& object, const Content& content) const {
+    if (content.page_image) {
+      return {object.address, content.page_image};
+    }
     return object.first_block_address == 0
                ? make_page(object.address, content.version)
                : make_inode(object.address, content.version, content.data_epoch);
@@ -128,8 +132,15 @@ class CrashScenario : TestVolume {
 
   uint64_t append_update(Journal& journal, Object& object, Content content,
                          const std::vector<DataUpdate>& data = {}) {
+    const SharedBytes base = make_image(object, content).image;
     content.version = next_version_++;
-    content.sequence = journal.append(std::array{make_image(object, content)}, data);
+    PageUpdate update = make_image(object, content);
+    if (object.first_block_address == 0) {
+      update = change_page(base, content.version);
+      update.base = random_.draw_chance(0.9) ? update.base : nullptr;
+      content.page_image = update.image;
+    }
+    content.sequence = journal.append({&update, 1}, data);
     object.history.push_back(content);
     return content.sequence;
   }
@@ -301,7 +312,8 @@ TEST(CrashTest, RecoveryLeavesExactlyTheRecordsThatItReports) {
   }
   for (const char* name :
        {"journal.checkpoints", "replay.blocks_written", "replay.blocks_of_stale_epochs",
-        "replay.invalid_pages_replaced", "replay.discarded_records", "replay.mirror_reads"}) {
+        "replay.invalid_pages_replaced", "replay.discarded_records", "replay.mirror_reads",
+        "replay.delta_gaps", "replay.invalid_pages_rebuilt_from_deltas"}) {
     EXPECT_GT(get_counter(name), before.at(name)) << name;
   }
 }

@@ -74,6 +74,30 @@ TEST_F(JournalTest, ReadyCoroutinesShareARecordWithOneImageForEachPage) {
   EXPECT_EQ(writes[1].length, writes[0].length);
 }
 
+TEST_F(JournalTest, SmallChangeOfAPageTakesOneSectorOfTheRing) {
+  PageUpdate update = make_page(page, 2);
+  commit(*journal, {update});
+  simulator.run(journal->write_home(page));
+  device.take_writes();
+  DirectoryPage changed = DirectoryPage::decode(*update.image).value();
+  changed.items[1000] ^= 1;
+  update = {page, seal_update(page, 3, changed.encode()).image, update.image};
+  commit(*journal, {update});
+  EXPECT_EQ(device.take_writes().at(0).length, kSectorBytes);
+  simulator.run(journal->write_home(page));
+  EXPECT_TRUE(is_at_home(update));
+}
+
+TEST_F(JournalTest, ReplayReportsAPageThatIsOlderThanTheBaseOfItsDelta) {
+  store_page(make_page(page, 2));
+  PageUpdate update = make_page(page, 3);
+  update = {page, seal_update(page, 4, *update.image).image, update.image};
+  commit(*journal, {update});
+  journal.reset();
+  EXPECT_EQ(replay(0).error().code, EIO);
+  EXPECT_TRUE(is_at_home(make_page(page, 2)));
+}
+
 TEST_F(JournalTest, RecordWithoutWaiterIsCommittedAfterCommitDelay) {
   journal->append(std::array{make_page(page, 2)}, {});
   simulator.run_for(19ms);

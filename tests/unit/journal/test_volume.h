@@ -55,6 +55,20 @@ struct TestVolume {
     page.items.assign(1500 + version % 2000, static_cast<uint8_t>(version));
     return seal_update(address, version, page.encode());
   }
+  // The successor of `base`, in which a few ranges and possibly the length differ.
+  PageUpdate change_page(const SharedBytes& base, uint64_t version) const {
+    Random random(version);
+    DirectoryPage page = DirectoryPage::decode(*base).value();
+    if (random.draw_chance(0.5)) {
+      page.items.resize(random.draw_between(1, DirectoryPage::kCapacity), version);
+    }
+    for (uint64_t count = random.draw_below(3); count > 0; --count) {
+      page.items[random.draw_below(page.items.size())] = random.draw_below(3);
+    }
+    PageUpdate update = seal_update(get_page_header(*base).address, version, page.encode());
+    update.base = base;
+    return update;
+  }
   PageUpdate make_inode(uint64_t address, uint64_t version, uint64_t data_epoch) const {
     InodePage inode;
     inode.data_epoch = data_epoch;
