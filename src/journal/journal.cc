@@ -140,7 +140,8 @@ class RingJournal final : public Journal {
       add_entry(block.owner, {{block.address, block.block, sequence, /*is_data=*/true},
                               /*base=*/nullptr,
                               block.inode_address,
-                              block.data_epoch});
+                              block.data_epoch,
+                              /*goes_home_with_record=*/block.is_new});
     }
     if (records_.back()->max_body_bytes >= get_seal_bytes()) {
       commit_open_record();
@@ -243,8 +244,9 @@ class RingJournal final : public Journal {
     WriteBack::AppendedUpdate& latest =
         write_back_.begin_append(owner, entry.address, entry.sequence);
     if (latest.sequence != entry.sequence) {
-      if (latest.content && !entry.is_data) {
-        entry.base = std::move(latest.content);
+      if (latest.content) {
+        entry.base = entry.is_data ? nullptr : std::move(latest.content);
+        entry.goes_home_with_record = false;  // The earlier content may still be on its way home.
       }
       latest = {entry.content, entry.sequence, record.entries.size()};
       record.entries.push_back(std::move(entry));
@@ -255,6 +257,7 @@ class RingJournal final : public Journal {
     record.max_body_bytes -= replaced.get_max_encoded_bytes();
     undurable_bytes_ -= replaced.get_max_encoded_bytes();
     entry.base = std::move(replaced.base);
+    entry.goes_home_with_record = replaced.goes_home_with_record;
     replaced = std::move(entry);
   }
 

@@ -5,7 +5,7 @@
 // Transactions join the open record, which keeps the last image of each address and is atomic.
 // Records become durable in sequence order, with several writes in flight at once. An image goes to
 // its home address only after its record is durable, and an owner's file data goes home before its
-// pages.
+// pages. A new block goes home in the request of its record, and so is sent only once.
 // Nothing here takes a lock. After a write or flush fails, the waits below never return: the
 // caller learns of the failure from its block client and destroys the journal.
 

@@ -7,6 +7,7 @@ namespace tandemfs {
 namespace {
 
 Counter delta_count("journal.deltas");
+Counter early_block_count("journal.blocks_home_with_record");
 
 void append_page(RecordEntry& entry, uint64_t volume_id, Bytes& output) {
   const ByteSpan image = *entry.content;
@@ -35,10 +36,11 @@ void PendingRecord::encode(RecordHeader header, const JournalArea& area) {
       append_page(entry, area.get_superblock().volume_id, encoded);
     }
   }
-  for (const RecordEntry& entry : entries) {
+  for (RecordEntry& entry : entries) {
     if (entry.is_data) {
       ++header.block_count;
       append_struct(encoded, BlockDescriptor{entry.address, entry.inode_address, entry.data_epoch});
+      entry.encoded_offset = encoded.size();
       append_bytes(encoded, *entry.content);
     }
   }
@@ -53,6 +55,16 @@ WriteBatch PendingRecord::make_batch(const JournalArea::RingPart& part, bool has
   segments.push_back({part.address, part.length, 0, data.size()});
   if (has_mirror) {
     segments.push_back({part.mirror_address, part.length, 0, data.size()});
+  }
+  for (RecordEntry& entry : entries) {
+    if (entry.goes_home_with_record && entry.encoded_offset >= part.offset &&
+        entry.encoded_offset + kBlockBytes <= part.offset + part.length) {
+      early_block_count.add();
+      const uint64_t offset = std::min(entry.encoded_offset - part.offset, data.size());
+      segments.push_back(
+          {entry.address, kBlockBytes, offset, std::min(kBlockBytes, data.size() - offset)});
+      entry.sectors = 0;
+    }
   }
   return {segments, data};
 }

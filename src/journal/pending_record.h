@@ -12,6 +12,8 @@ struct RecordEntry : HomeUpdate {
   // For data only.
   uint64_t inode_address = 0;
   uint64_t data_epoch = 0;
+  bool goes_home_with_record = false;
+  uint64_t encoded_offset = 0;  // Of its content in the record.
 
   uint64_t get_max_encoded_bytes() const { return is_data ? kEncodedBlockBytes : content->size(); }
 };
@@ -21,6 +23,7 @@ struct PendingRecord {
   // sequences.
   void encode(RecordHeader header, const JournalArea& area);
   // Returns the request that writes `part` of `encoded`, whose segments it stores in `segments`.
+  // It also writes home the new blocks within `part`, and marks them as needing no other write.
   WriteBatch make_batch(const JournalArea::RingPart& part, bool has_mirror,
                         std::vector<WriteSegment>& segments);
   void clear();

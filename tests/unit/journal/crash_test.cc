@@ -163,18 +163,23 @@ class CrashScenario : TestVolume {
       content = co_await start_epoch(journal, object);
     }
     const uint64_t index = random_.draw_below(kBlocksPerFile);
-    const uint64_t pattern = content.patterns[index].emplace(random_.draw());
-    co_return append_update(journal, object, content,
-                            {make_data(object.address, content.data_epoch,
-                                       object.first_block_address + index * kBlockBytes, pattern)});
+    const uint64_t address = object.first_block_address + index * kBlockBytes;
+    const bool is_new = !content.patterns[index];
+    DataUpdate data = make_data(object.address, content.data_epoch, address,
+                                content.patterns[index].emplace(random_.draw()));
+    data.is_new = is_new;
+    co_return append_update(journal, object, content, {data});
   }
 
-  // Frees the file's first block, and then writes to it directly as its next user would.
+  // Frees the file's first block, and may then write to it directly as its next user would.
   Task<> reuse_block(Journal& journal, Object& file) {
     Content content = co_await start_epoch(journal, file);
     content.patterns[0].reset();
     append_update(journal, file, content);
     co_await journal.write_all_home();
+    if (random_.draw_chance(0.5)) {
+      co_return;
+    }
     const uint64_t pattern = random_.draw();
     const Bytes block = make_block(pattern);
     CHECK(co_await disk.write(file.first_block_address, block, Durability::kDurable));
@@ -313,7 +318,8 @@ TEST(CrashTest, RecoveryLeavesExactlyTheRecordsThatItReports) {
   for (const char* name :
        {"journal.checkpoints", "replay.blocks_written", "replay.blocks_of_stale_epochs",
         "replay.invalid_pages_replaced", "replay.discarded_records", "replay.mirror_reads",
-        "replay.delta_gaps", "replay.invalid_pages_rebuilt_from_deltas"}) {
+        "replay.delta_gaps", "journal.blocks_home_with_record",
+        "replay.invalid_pages_rebuilt_from_deltas"}) {
     EXPECT_GT(get_counter(name), before.at(name)) << name;
   }
 }

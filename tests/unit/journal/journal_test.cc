@@ -98,6 +98,24 @@ TEST_F(JournalTest, ReplayReportsAPageThatIsOlderThanTheBaseOfItsDelta) {
   EXPECT_TRUE(is_at_home(make_page(page, 2)));
 }
 
+TEST_F(JournalTest, NewBlockGoesHomeOnlyWithItsRecordUnlessEarlierContentIsPending) {
+  const auto commit_new_block = [&](uint64_t version) {
+    DataUpdate update = make_data(inode, 7, block, version);
+    update.is_new = true;
+    commit(*journal, {make_inode(inode, version, 7)}, {update});
+  };
+  commit_new_block(2);
+  EXPECT_TRUE(has_block(block, 2));
+  simulator.run(journal->write_home(inode));
+  EXPECT_EQ(std::ranges::count(device.take_writes(), block, &Write::offset), 1);
+
+  commit(*journal, {make_inode(inode, 3, 7)}, {make_data(inode, 7, block, 3)});
+  commit_new_block(4);
+  EXPECT_TRUE(has_block(block, 2));
+  simulator.run(journal->write_home(inode));
+  EXPECT_TRUE(has_block(block, 4));
+}
+
 TEST_F(JournalTest, RecordWithoutWaiterIsCommittedAfterCommitDelay) {
   journal->append(std::array{make_page(page, 2)}, {});
   simulator.run_for(19ms);
