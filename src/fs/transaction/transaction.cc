@@ -530,10 +530,18 @@ void Transaction::append_to_journal() {
   for (BufferedPage& page : pages_) {
     seal_page(page.image, page.address, version, session_.superblock.volume_id);
     updates.push_back({page.owner, share_bytes(std::move(page.image))});
-    cache_image(page.owner, page.address, updates.back().image);
     if (const HeldLock* held = find_lock(page.owner)) {
-      held->guard.get_cache().is_modified = true;
+      LockCache& cache = held->guard.get_cache();
+      cache.is_modified = true;
+      // For a newly allocated page, the cache can hold an image from an earlier use of the block.
+      if (page.address == get_resource_address(page.owner) &&
+          std::ranges::none_of(claims_, [&](const Claim& claim) {
+            return page.address >= claim.run.address && page.address < claim.run.get_end();
+          })) {
+        updates.back().base = cache.value;
+      }
     }
+    cache_image(page.owner, page.address, updates.back().image);
   }
   const uint64_t sequence = journal.append(std::move(updates), std::move(data_));
   if (reported_caller_ != nullptr && reported_caller_->on_change_journaled) {
