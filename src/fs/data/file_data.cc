@@ -64,7 +64,8 @@ uint64_t count_written_blocks(const ExtentList& extents) {
   return block_count;
 }
 
-void journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block) {
+void journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block,
+                   bool is_new = false) {
   auto& session = transaction.get_session<AllocationContext>();
   if (inode.data_journal_id != session.journal->get_id()) {
     end_data_epoch(transaction, inode);
@@ -72,7 +73,7 @@ void journal_block(Transaction& transaction, Inode& inode, uint64_t address, Byt
     inode.data_journal_id = session.journal->get_id();
   }
   transaction.write_data({inode.get_resource(), inode.get_address(), inode.data_epoch, address,
-                          share_bytes({block.begin(), block.end()})});
+                          share_bytes(block), is_new});
 }
 
 // Frees the next batch of blocks beyond the size. Returns whether none is left.
@@ -245,7 +246,8 @@ Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocatio
     for (const Extent& extent : *extents) {
       for (uint64_t index = 0; index < extent.block_count; ++index) {
         journal_block(transaction, inode, extent.address + index * kBlockBytes,
-                      write.get_block(extent.file_block + index));
+                      write.get_block(extent.file_block + index),
+                      /*is_new=*/extents == &allocation.new_extents);
       }
     }
   }

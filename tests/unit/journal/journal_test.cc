@@ -91,7 +91,8 @@ TEST_F(JournalTest, SmallChangeOfAPageTakesOneSectorOfTheRing) {
 TEST_F(JournalTest, ReplayReportsAPageThatIsOlderThanTheBaseOfItsDelta) {
   store_page(make_page(page, 2));
   PageUpdate update = make_page(page, 3);
-  update = {page, seal_update(page, 4, *update.image).image, update.image};
+  update = {page, seal_update(page, 4, Bytes(update.image->begin(), update.image->end())).image,
+            update.image};
   commit(*journal, {update});
   journal.reset();
   EXPECT_EQ(replay(0).error().code, EIO);
