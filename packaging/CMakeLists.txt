@@ -21,5 +21,6 @@ install(TARGETS tandemfs DESTINATION bin)
 # mount(8) runs mount.fuse.tandemfs for a remount without an fstab entry.
 install(PROGRAMS mount.tandemfs mount.fuse.tandemfs umount.fuse.tandemfs DESTINATION sbin)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tandemfs)
 install(FILES cluster.toml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})

@@ -9,6 +9,8 @@
 #include "block/storage/file.h"
 #include "cli/units.h"
 #include "format/incarnation.h"
+#include "journal/replay.h"
+#include "membership/view_record.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -82,6 +84,19 @@ Result<uint64_t> read_image_incarnation(const std::filesystem::path& path,
   Bytes sector(kSectorBytes);
   TRY(TRY(open_file(path, FileAccess::kReadOnly))->read(kIncarnationOffset, sector));
   return decode_incarnation(superblock, sector);
+}
+
+// A backup does not show which incarnations have followed its own. The wall clock orders them.
+Task<Result<uint64_t>> assign_incarnation(BlockDevice& device, uint64_t previous_incarnation) {
+  const Superblock superblock = CO_TRY(co_await read_superblock(device));
+  const Bytes sector = CO_TRY(co_await device.read(kIncarnationOffset, kSectorBytes));
+  const uint64_t incarnation =
+      1 + std::max({previous_incarnation, decode_incarnation(superblock, sector),
+                    static_cast<uint64_t>(std::max<int64_t>(get_wall_time_ns(), 0))});
+  CO_TRY(co_await record_stale_leases(device, superblock.volume_id));
+  const Bytes replacement = encode_incarnation(superblock, incarnation);
+  CO_TRY(co_await device.write(kIncarnationOffset, replacement, Durability::kDurable));
+  co_return incarnation;
 }
 
 Status require_whole_volume(const std::filesystem::path& path) {

@@ -25,6 +25,9 @@ Result<Superblock> read_image_superblock(const std::filesystem::path& path);
 Result<uint64_t> read_image_incarnation(const std::filesystem::path& path,
                                         const Superblock& superblock);
 
+// Durably gives the volume a new incarnation, above `previous_incarnation`, and returns it.
+Task<Result<uint64_t>> assign_incarnation(BlockDevice& device, uint64_t previous_incarnation);
+
 // Fails only if the image can be read and is shorter than its valid superblock states.
 Status require_whole_volume(const std::filesystem::path& path);
 

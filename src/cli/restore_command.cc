@@ -3,9 +3,6 @@
 #include "block/image_file.h"
 #include "cli/commands.h"
 #include "cli/image.h"
-#include "format/incarnation.h"
-#include "journal/replay.h"
-#include "membership/view_record.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -15,19 +12,6 @@ struct Arguments {
   std::string image_path;
   uint64_t previous_incarnation = 0;
 };
-
-// A backup does not show which incarnations have followed its own. The wall clock orders them.
-Task<Result<uint64_t>> assign_incarnation(BlockDevice& device, uint64_t previous_incarnation) {
-  const Superblock superblock = CO_TRY(co_await read_superblock(device));
-  const Bytes sector = CO_TRY(co_await device.read(kIncarnationOffset, kSectorBytes));
-  const uint64_t incarnation =
-      1 + std::max({previous_incarnation, decode_incarnation(superblock, sector),
-                    static_cast<uint64_t>(std::max<int64_t>(get_wall_time_ns(), 0))});
-  CO_TRY(co_await record_stale_leases(device, superblock.volume_id));
-  const Bytes replacement = encode_incarnation(superblock, incarnation);
-  CO_TRY(co_await device.write(kIncarnationOffset, replacement, Durability::kDurable));
-  co_return incarnation;
-}
 
 Status run_restore(const Arguments& arguments) {
   EventLoop loop(generate_cluster_key());

@@ -120,11 +120,12 @@ Status parse_lease(std::string_view text, Settings& settings) {
   return {};
 }
 
-Status parse_power_fence_command(std::string_view text, Settings& settings) {
-  settings.power_fence_command = split_list(text);
-  if (!text.empty() && !settings.power_fence_command[0].starts_with('/')) {
+template <std::vector<std::string> Settings::* kCommand>
+Status parse_command(std::string_view text, Settings& settings) {
+  settings.*kCommand = split_list(text);
+  if (!text.empty() && !(settings.*kCommand)[0].starts_with('/')) {
     return make_error(EINVAL, fmt::format("expected the absolute path of a program, not {:?}",
-                                          settings.power_fence_command[0]));
+                                          (settings.*kCommand)[0]));
   }
   return {};
 }
@@ -240,6 +241,12 @@ Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
   return {};
 }
 
+toml::array make_array(const std::vector<std::string>& elements) {
+  toml::array array;
+  array.insert(array.cend(), elements.begin(), elements.end());
+  return array;
+}
+
 toml::array list_disabled_optimizations(const OptimizationOptions& options) {
   toml::array names;
   for (const auto& [name, is_disabled] : kOptimizations) {
@@ -262,10 +269,13 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      parse_clock_mode},
     {"power_fence_command", "PROGRAM,ARGUMENT,...",
      "Powers off the machine of an expired node, whose id is appended (default: none)",
-     parse_power_fence_command},
+     parse_command<&Settings::power_fence_command>},
     {"power_fence_timeout", "DURATION", "Timeout of one run of that command (default: 60s)",
      parse_power_fence_timeout},
     {"image", "FILE", "Image file or raw device", parse_path<&Settings::image>},
+    {"snapshot_command", "PROGRAM,ARGUMENT,...",
+     "Manages the storage's snapshots (default: reflinks)",
+     parse_command<&Settings::snapshot_command>},
     {"retired_lock_servers", "ID,...",
      "Lock servers that are gone for good, and do not count towards a majority",
      parse_retired_lock_servers},
@@ -442,11 +452,11 @@ std::string format_config_file(const Settings& settings) {
     table.insert("cache_size", std::to_string(settings.cache_bytes));
   }
   if (!settings.power_fence_command.empty()) {
-    toml::array command;
-    command.insert(command.cend(), settings.power_fence_command.begin(),
-                   settings.power_fence_command.end());
-    table.insert("power_fence_command", command);
+    table.insert("power_fence_command", make_array(settings.power_fence_command));
     table.insert("power_fence_timeout", format_duration(settings.cluster.power_fence.timeout));
+  }
+  if (!settings.snapshot_command.empty()) {
+    table.insert("snapshot_command", make_array(settings.snapshot_command));
   }
   std::ostringstream text;
   text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';

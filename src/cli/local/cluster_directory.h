@@ -9,6 +9,7 @@
 namespace tandemfs {
 
 inline constexpr std::chrono::milliseconds kProcessPollInterval(10);
+inline constexpr const char* kLocalImageName = "disk.img";
 
 // In the order in which a cluster starts.
 enum class Role { kBlockServer, kLockServer, kNode };
@@ -29,7 +30,7 @@ class ClusterDirectory {
   static Result<ClusterDirectory> open(const std::filesystem::path& path);
 
   const std::filesystem::path& get_path() const { return path_; }
-  std::filesystem::path get_image_path() const { return path_ / "disk.img"; }
+  std::filesystem::path get_image_path() const { return path_ / kLocalImageName; }
   std::filesystem::path get_config_path() const { return path_ / "cluster.toml"; }
   std::filesystem::path get_mount_point(uint32_t node_id, uint32_t mount_index) const {
     const std::string suffix = mount_index == 0 ? "" : "." + std::to_string(mount_index);

@@ -28,32 +28,6 @@ std::string generate_loopback_host(EventLoop& loop) {
   return fmt::format("127.{}.{}.{}", generate_octet(), generate_octet(), generate_octet());
 }
 
-// Keeps the addresses if all can be listened on, and otherwise replaces all with free loopback
-// ports: the directory may be a copy, and the original's processes would connect to any address
-// that it kept.
-Status assign_free_ports(ClusterConfig& config) {
-  EventLoop loop(generate_cluster_key());
-  std::vector<Endpoint*> endpoints = {&config.block_server};
-  for (Endpoint& endpoint : config.lock_servers) {
-    endpoints.push_back(&endpoint);
-  }
-  const bool has_conflict = std::ranges::any_of(endpoints, [&](const Endpoint* endpoint) {
-    return endpoint->port != 0 && !loop.listen(*endpoint);
-  });
-  const std::string host = generate_loopback_host(loop);
-  std::vector<std::unique_ptr<Listener>> reservations;
-  for (Endpoint* endpoint : endpoints) {
-    Result<std::unique_ptr<Listener>> listener =
-        endpoint->port == 0 || has_conflict ? make_error(EINVAL) : loop.listen(*endpoint);
-    for (int attempt = 0; !listener && attempt < kMaxPortAttemptCount; ++attempt) {
-      *endpoint = {host, static_cast<uint16_t>(kFirstPort + loop.generate_random() % kPortCount)};
-      listener = loop.listen(*endpoint);
-    }
-    reservations.push_back(TRY(std::move(listener)));
-  }
-  return {};
-}
-
 Status prepare_image(const ClusterDirectory& directory, const ClusterUpOptions& options,
                      uint32_t node_count) {
   const std::filesystem::path path = directory.get_image_path();
@@ -120,6 +94,29 @@ Status require_compatible_settings(const Settings& running, const Settings& requ
 }
 
 }  // namespace
+
+Status assign_free_ports(ClusterConfig& config) {
+  EventLoop loop(generate_cluster_key());
+  std::vector<Endpoint*> endpoints = {&config.block_server};
+  for (Endpoint& endpoint : config.lock_servers) {
+    endpoints.push_back(&endpoint);
+  }
+  const bool has_conflict = std::ranges::any_of(endpoints, [&](const Endpoint* endpoint) {
+    return endpoint->port != 0 && !loop.listen(*endpoint);
+  });
+  const std::string host = generate_loopback_host(loop);
+  std::vector<std::unique_ptr<Listener>> reservations;
+  for (Endpoint* endpoint : endpoints) {
+    Result<std::unique_ptr<Listener>> listener =
+        endpoint->port == 0 || has_conflict ? make_error(EINVAL) : loop.listen(*endpoint);
+    for (int attempt = 0; !listener && attempt < kMaxPortAttemptCount; ++attempt) {
+      *endpoint = {host, static_cast<uint16_t>(kFirstPort + loop.generate_random() % kPortCount)};
+      listener = loop.listen(*endpoint);
+    }
+    reservations.push_back(TRY(std::move(listener)));
+  }
+  return {};
+}
 
 Result<Settings> prepare_cluster(const ClusterDirectory& directory,
                                  const ClusterUpOptions& options) {

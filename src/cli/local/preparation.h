@@ -10,6 +10,11 @@ namespace tandemfs {
 Result<Settings> prepare_cluster(const ClusterDirectory& directory,
                                  const ClusterUpOptions& options);
 
+// Keeps the addresses if all can be listened on, and otherwise replaces all with free loopback
+// ports: the directory may be a copy, and the original's processes would connect to any address
+// that it kept.
+Status assign_free_ports(ClusterConfig& config);
+
 Status save_cluster_settings(const ClusterDirectory& directory, Settings settings);
 
 }  // namespace tandemfs

@@ -1,0 +1,191 @@
+#include "cli/snapshot/catalog.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "block/block_client.h"
+#include "block/image_file.h"
+#include "block/storage/owner_record.h"
+#include "block/write_hold.h"
+#include "cli/units.h"
+
+namespace tandemfs {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr std::string_view kIncompletePrefix = ".incomplete.";
+constexpr size_t kMaxNameLength = 64;
+constexpr std::chrono::seconds kServerTimeout(5);
+constexpr const char* kDefaultStateDirectory = "/var/lib/tandemfs-block-server";
+
+// LVM and ZFS accept each of these names, and no program takes one for an option or a path.
+Status validate_name(const std::string& name) {
+  const auto is_valid = [](unsigned char character) {
+    return std::isalnum(character) != 0 ||
+           std::string_view("._-").find(static_cast<char>(character)) != std::string_view::npos;
+  };
+  if (name.empty() || name.size() > kMaxNameLength || name[0] == '.' || name[0] == '-' ||
+      !std::ranges::all_of(name, is_valid)) {
+    return make_error(EINVAL, fmt::format("invalid snapshot name {:?}: expected up to {} letters, "
+                                          "digits, '.', '_' and '-', without a leading '.' or '-'",
+                                          name, kMaxNameLength));
+  }
+  return {};
+}
+
+// Returns the boot id of the block server.
+Task<Result<uint64_t>> capture_with_held_writes(EventLoop& loop, const ClusterConfig& cluster,
+                                                Task<Status> capture) {
+  const Duration timeout = std::min<Duration>(kMaxWriteHold, cluster.lease / 2);
+  const auto client =
+      CO_TRY(co_await BlockClient::connect(loop, cluster.block_server, kServerTimeout));
+  CO_TRY(co_await client->hold_writes(timeout));
+  const std::optional<Status> status = co_await run_with_timeout(std::move(capture), timeout);
+  const bool was_held = CO_TRY(co_await client->release_writes());
+  if (!status || !was_held) {
+    co_return make_error(ETIMEDOUT, fmt::format("the capture took longer than the {} for which "
+                                                "writes can be held; no snapshot was made",
+                                                format_duration(timeout)));
+  }
+  CO_TRY(Status(*status));
+  co_return client->get_boot_id();
+}
+
+// Holding the writes of one block server says nothing about an image that another one serves.
+Status verify_capture(const Path& snapshot_image, uint64_t boot_id) {
+  const auto owner = TRY(read_owner_record(*TRY(open_file(snapshot_image, FileAccess::kReadOnly))));
+  if (!owner || owner->boot_id != boot_id) {
+    return make_error(EINVAL, "the captured image is not the one that block_server serves");
+  }
+  TRY(open_image_file(snapshot_image, ImageAccess::kReadOnly));  // Checks the log.
+  return {};
+}
+
+}  // namespace
+
+SnapshotCatalog::SnapshotCatalog(Settings settings, Path directory)
+    : settings_(std::move(settings)),
+      directory_(std::move(directory)),
+      storage_(SnapshotStorage::create(settings_.image, settings_.snapshot_command)) {}
+
+Result<SnapshotCatalog> SnapshotCatalog::open(const Settings& settings) {
+  Settings resolved = settings;
+  Path parent =
+      settings.state_directory.empty() ? kDefaultStateDirectory : settings.state_directory;
+  if (settings.snapshot_command.empty()) {
+    std::error_code error;
+    resolved.image = canonical(settings.image, error);
+    if (error) {
+      return make_system_error(error.value(), "cannot find " + settings.image.string());
+    }
+    parent = resolved.image.parent_path();
+  }
+  // The pattern IMAGE* of the backup procedures must not match it.
+  return SnapshotCatalog(resolved,
+                         absolute(parent) / ("snapshots." + resolved.image.filename().string()));
+}
+
+std::vector<Snapshot> SnapshotCatalog::list_snapshots() const {
+  std::vector<Snapshot> snapshots;
+  if (exists(directory_)) {
+    for (const Path& path : std::filesystem::directory_iterator(directory_)) {
+      if (const Result<Snapshot> snapshot = find_snapshot(path.filename())) {
+        snapshots.push_back(*snapshot);
+      }
+    }
+  }
+  std::ranges::sort(snapshots, {}, &Snapshot::creation_time);
+  return snapshots;
+}
+
+Result<Snapshot> SnapshotCatalog::find_snapshot(const std::string& name) const {
+  TRY(validate_name(name));
+  std::error_code error;
+  const auto creation_time = last_write_time(directory_ / name, error);
+  if (error) {
+    return make_system_error(
+        error.value(), fmt::format("cannot find the snapshot {} in {}", name, directory_.string()));
+  }
+  return Snapshot{name, directory_ / name / settings_.image.filename(), creation_time};
+}
+
+Result<Snapshot> SnapshotCatalog::create_snapshot(const std::string& name) const {
+  TRY(validate_name(name));
+  TRY(require_block_server(settings_));
+  TRY(storage_->check_capability(directory_.parent_path()));
+  const FileDescriptor lock = TRY(begin_change());
+  if (find_snapshot(name)) {
+    return make_error(EEXIST, fmt::format("the snapshot {} exists", name));
+  }
+  const Path path = get_incomplete_path(name);
+  create_directory(path);
+  TRY(sync_parent_directory(path));
+  const Path snapshot_image = path / settings_.image.filename();
+  if (const Status status = capture_volume(name, snapshot_image); !status) {
+    std::ignore = delete_incomplete_snapshot(name);  // The next change repeats it.
+    return tl::unexpected(status.error());
+  }
+  TRY(sync_parent_directory(snapshot_image));
+  rename(path, directory_ / name);
+  TRY(sync_parent_directory(path));
+  return find_snapshot(name);
+}
+
+Status SnapshotCatalog::delete_snapshot(const std::string& name) const {
+  TRY(find_snapshot(name));
+  const FileDescriptor lock = TRY(begin_change());
+  const Snapshot snapshot = TRY(find_snapshot(name));
+  if (const FileDescriptor image(::open(snapshot.image.c_str(), O_RDONLY | O_CLOEXEC));
+      image && flock(image.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(EBUSY, fmt::format("the snapshot {} is mounted or being checked", name));
+  }
+  rename(directory_ / name, get_incomplete_path(name));
+  TRY(sync_parent_directory(directory_ / name));
+  return delete_incomplete_snapshot(name);
+}
+
+Result<FileDescriptor> SnapshotCatalog::begin_change() const {
+  create_directories(directory_.parent_path());
+  if (mkdir(directory_.c_str(), 0700) != 0 && errno != EEXIST) {
+    return make_system_error(errno, "cannot create " + directory_.string());
+  }
+  TRY(sync_parent_directory(directory_));
+  FileDescriptor lock(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || flock(lock.get(), LOCK_EX) != 0) {
+    return make_system_error(errno, "cannot lock " + directory_.string());
+  }
+  for (const Path& path : std::filesystem::directory_iterator(directory_)) {
+    if (const std::string name = path.filename(); name.starts_with(kIncompletePrefix)) {
+      TRY(delete_incomplete_snapshot(name.substr(kIncompletePrefix.size())));
+    }
+  }
+  return lock;
+}
+
+Status SnapshotCatalog::capture_volume(const std::string& name, const Path& snapshot_image) const {
+  uint64_t boot_id = 0;
+  {
+    EventLoop loop(TRY(load_cluster_key(settings_)));
+    boot_id = TRY(loop.run(capture_with_held_writes(
+        loop, settings_.cluster, storage_->capture_image(loop, name, snapshot_image))));
+  }
+  TRY(storage_->attach_capture(name, snapshot_image));
+  return verify_capture(snapshot_image, boot_id);
+}
+
+Status SnapshotCatalog::delete_incomplete_snapshot(const std::string& name) const {
+  TRY(storage_->delete_capture(name));
+  remove_all(get_incomplete_path(name));
+  return {};
+}
+
+Path SnapshotCatalog::get_incomplete_path(const std::string& name) const {
+  return directory_ / (std::string(kIncompletePrefix) + name);
+}
+
+}  // namespace tandemfs

@@ -1,0 +1,258 @@
+// Snapshots of a running cluster whose image is on XFS.
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+constexpr size_t kNodeCount = 3;
+
+// Unmounts when the test closes the script's standard input or dies.
+constexpr const char* kStorageScript = R"(
+set -e
+mkdir "$0" "$0/xfs" "$0/view"
+trap 'umount --lazy --quiet "$0/view" || :; umount --lazy "$0/xfs"; rm -rf --one-file-system "$0"' EXIT
+truncate --size 4G "$0/xfs.img"
+/sbin/mkfs.xfs -q "$0/xfs.img"
+mount -o loop "$0/xfs.img" "$0/xfs"
+touch "$0/ready"
+cat >/dev/null
+)";
+
+// Its first argument is the storage's directory. The file `delay` prolongs a capture.
+constexpr const char* kSnapshotProgram = R"(#!/bin/sh
+set -e
+cd "$1/xfs"
+case $2 in
+  capture) mkdir "capture.$3"; cp --reflink volume.img* "capture.$3"; if [ -e delay ]; then sleep 60; fi ;;
+  attach) ln -s "$PWD/capture.$3/volume.img" "$4" ;;
+  delete) rm -rf "capture.$3" ;;
+esac
+)";
+
+// Each node delivers the numbers 0, 1, ... in order, each as the name and the body of a file.
+class OrderedLoad {
+ public:
+  explicit OrderedLoad(const Path& mounts) {
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      threads_.emplace_back([=, this](const std::stop_token& stop_token) {
+        const Path mount = mounts / std::to_string(node);
+        const Path temporary = mount / "tmp" / std::to_string(node);
+        for (; !stop_token.stop_requested(); ++counts_[node]) {
+          const std::string name = fmt::format("{}.{}", node, counts_[node].load());
+          ASSERT_EQ(try_write_file(temporary, name), 0);
+          ASSERT_EQ(try_rename(temporary, mount / "new" / name), 0);
+        }
+      });
+    }
+  }
+
+  // Waits until each node has delivered more, and returns their counts.
+  std::vector<size_t> wait_for_progress() const {
+    std::vector<size_t> counts;
+    for (const std::atomic<size_t>& count : counts_) {
+      EXPECT_TRUE(wait_until([&, expected = count + 5] { return count >= expected; }));
+      counts.push_back(count);
+    }
+    return counts;
+  }
+
+ private:
+  std::array<std::atomic<size_t>, kNodeCount> counts_{};
+  std::vector<std::jthread> threads_;
+};
+
+class SnapshotTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(wait_until([&] { return exists(storage / "ready"); }));
+    run_checked_command(
+        make_tandemfs_command({"mkfs", storage / "xfs/volume.img", "--size", "2G"}));
+    create_symlink(storage / "xfs/volume.img", get_image_path());
+    run_checked_command(make_tandemfs_command({"cluster", "up", get_directory()}));
+    create_directory(get_mount(0) / "tmp");
+    create_directory(get_mount(0) / "new");
+  }
+
+  void TearDown() override {
+    ClusterTest::TearDown();
+    EXPECT_EQ(storage_process.wait_for_exit().exit_code, 0);
+  }
+
+  void use_snapshot_program() {
+    const Path program = storage / "program";
+    write_file(program, kSnapshotProgram);
+    permissions(program, std::filesystem::perms::owner_all);
+    options = {"--snapshot-command", fmt::format("{},{}", program.string(), storage.string())};
+  }
+
+  CommandLine make_snapshot_command(CommandLine arguments) const {
+    arguments.insert(arguments.begin(), "snapshot");
+    arguments.insert(arguments.end(), {"--config", get_config_path()});
+    arguments.insert(arguments.end(), options.begin(), options.end());
+    return make_tandemfs_command(arguments);
+  }
+  ProcessResult run_snapshot(const CommandLine& arguments) const {
+    return run_checked_command(make_snapshot_command(arguments));
+  }
+
+  void expect_refusal(const CommandLine& arguments, const std::string& message) const {
+    const std::string list = run_snapshot({"list"}).output;
+    const ProcessResult result = run_command(make_snapshot_command(arguments));
+    EXPECT_EQ(result.exit_code, 1);
+    EXPECT_THAT(result.error_output, HasSubstr(message));
+    EXPECT_EQ(run_snapshot({"list"}).output, list);
+  }
+
+  // By name, the path of each snapshot's image.
+  std::map<std::string, std::string> list_snapshots() const {
+    std::map<std::string, std::string> images;
+    std::istringstream output(run_snapshot({"list"}).output);
+    for (std::string name, time, image; output >> name >> time >> image;) {
+      images[name] = image;
+    }
+    return images;
+  }
+
+  // The snapshot has a gapless series from each node, at least as long as `counts` states.
+  void check_snapshot(const std::string& name, const std::vector<size_t>& counts) const {
+    run_checked_command(
+        make_tandemfs_command({"fsck", "--verify-data", list_snapshots().at(name)}));
+    run_snapshot({"mount", name, view});
+    size_t total_count = 0;
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      size_t count = 0;
+      for (std::string file; exists(view / "new" / (file = fmt::format("{}.{}", node, count)));
+           ++count) {
+        ASSERT_EQ(read_file(view / "new" / file), file);
+      }
+      EXPECT_GE(count, counts[node]);
+      total_count += count;
+    }
+    EXPECT_EQ(list_names(view / "new").size(), total_count);
+    run_checked_command({"umount", view});
+  }
+
+  bool wait_for_deletion(const std::string& name) const {
+    return wait_until(
+        [&] { return run_command(make_snapshot_command({"delete", name})).exit_code == 0; });
+  }
+
+  const Path storage = get_directory().string() + "-storage";
+  const Path view = storage / "view";
+  Subprocess storage_process{{"sh", "-c", kStorageScript, storage}};
+  CommandLine options;
+};
+
+TEST_F(SnapshotTest, HasEveryDeliveryThatHadReturned) {
+  const OrderedLoad load(get_directory() / "mnt");
+  for (const char* name : {"first", "second", "third"}) {
+    const std::vector<size_t> counts = load.wait_for_progress();
+    run_snapshot({"create", name});
+    load.wait_for_progress();
+    check_snapshot(name, counts);
+  }
+}
+
+TEST_F(SnapshotTest, MountRestoresARemovedFileAndChangesNothing) {
+  write_file(get_mount(0) / "new/message", "body");
+  run_snapshot({"create", "daily"});
+  remove(get_mount(1) / "new/message");
+  stop_cluster();
+  const Path image = list_snapshots().at("daily");
+  const int64_t modification_time_ns = get_modification_time_ns(image);
+  run_snapshot({"mount", "daily", view});
+  restart_processes();
+  run_checked_command({"cp", "-a", view / "new/message", get_mount(0) / "new"});
+  EXPECT_EQ(read_file(get_mount(2) / "new/message"), "body");
+  EXPECT_EQ(try_write_file(view / "new/message", "other"), EROFS);
+  expect_refusal({"delete", "daily"}, "is mounted");
+  run_checked_command({"umount", view});
+  EXPECT_EQ(get_modification_time_ns(image), modification_time_ns);
+  EXPECT_TRUE(wait_for_deletion("daily"));
+  EXPECT_THAT(list_names(storage / "xfs/snapshots.volume.img"), IsEmpty());
+}
+
+TEST_F(SnapshotTest, KilledCommandsLeaveOnlyWholeSnapshots) {
+  const OrderedLoad load(get_directory() / "mnt");
+  const std::vector<size_t> counts = load.wait_for_progress();
+  // The delays grow until a command finishes, so the kills cover its whole duration.
+  for (const char* action : {"create", "delete"}) {
+    const size_t expected_count = std::string_view(action) == "create" ? 1 : 0;
+    for (auto delay = 2ms; list_snapshots().size() != expected_count; delay += delay / 4 + 1ms) {
+      ASSERT_LT(delay, 60s);
+      const Subprocess command(make_snapshot_command({action, "killed"}));
+      std::this_thread::sleep_for(delay);
+    }
+    if (expected_count == 1) {
+      check_snapshot("killed", counts);
+    }
+  }
+  run_snapshot({"create", "last"});
+  EXPECT_THAT(list_names(storage / "xfs/snapshots.volume.img"), ElementsAre("last"));
+  load.wait_for_progress();
+}
+
+TEST_F(SnapshotTest, ProgramCapturesAttachesAndDeletes) {
+  use_snapshot_program();
+  const OrderedLoad load(get_directory() / "mnt");
+  const std::vector<size_t> counts = load.wait_for_progress();
+  run_snapshot({"create", "daily"});
+  check_snapshot("daily", counts);
+  EXPECT_TRUE(wait_for_deletion("daily"));
+  EXPECT_FALSE(exists(storage / "xfs/capture.daily"));
+}
+
+TEST_F(SnapshotTest, SlowCapturesAreAbandonedAndFenceNobody) {
+  use_snapshot_program();
+  write_file(storage / "xfs/delay", "");
+  const OrderedLoad load(get_directory() / "mnt");
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    expect_refusal({"create", "slow"}, "took longer than the 1s");
+    EXPECT_FALSE(exists(storage / "xfs/capture.slow"));
+  }
+  load.wait_for_progress();
+  EXPECT_THAT(query_status().at("recoveries"), IsEmpty());
+}
+
+TEST_F(SnapshotTest, RetentionDeletesOnlyTheOldestAutomaticSnapshots) {
+  for (const char* name : {"manual", "auto-b", "auto-a"}) {
+    run_snapshot({"create", name});
+  }
+  run_snapshot({"create", "--keep", "2"});
+  EXPECT_THAT(list_snapshots(), ElementsAre(testing::Key(StartsWith("auto-2")),
+                                            testing::Key("auto-a"), testing::Key("manual")));
+}
+
+TEST_F(SnapshotTest, RefusalsNameTheirCauseAndChangeNothing) {
+  run_snapshot({"create", "daily"});
+  expect_refusal({"create", "daily"}, "exists");
+  expect_refusal({"create", "../outside"}, "invalid snapshot name");
+  expect_refusal({"delete", ".."}, "invalid snapshot name");
+  expect_refusal({"mount", "absent", view}, "cannot find the snapshot absent");
+
+  const Path other_image = storage / "xfs/other.img";
+  run_checked_command(make_tandemfs_command({"mkfs", other_image, "--size", "64M"}));
+  expect_refusal({"create", "other", "--image", other_image},
+                 "not the one that block_server serves");
+  expect_refusal({"create", "other", "--image", "/dev/null"}, "XFS or btrfs");
+
+  const Path filler = storage / "xfs/filler";
+  run_checked_command({"fallocate", "--length",
+                       std::to_string(get_free_bytes(storage / "xfs") - 32 * kMebibyte), filler});
+  expect_refusal({"create", "other"}, "delete a snapshot or enlarge");
+  remove(filler);
+}
+
+}  // namespace
+}  // namespace tandemfs
