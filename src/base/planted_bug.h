@@ -33,6 +33,8 @@ enum class PlantedBug {
   kKeepChecksumOfZeroedBlock,
   kOmitRecordMirror,
   kKeepStagedOrphan,
+  kKeepCachedEntries,
+  kKeepCachedAttributes,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

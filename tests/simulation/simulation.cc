@@ -155,6 +155,9 @@ class Simulation {
   Task<> run_session(Workload& workload, uint32_t node, ClientFunction function) {
     ClientSession session{workload, RecordingClient(cluster_, workload.history, node), node,
                           get_random(), scenario_.cluster.lease};
+    if (scenario_.uses_fault_variants) {
+      session.client.enable_directory_cache();
+    }
     session.root = co_await session.client.open_workload_directory(workload.directory_name);
     for (const std::string& name : workload.type.subdirectories) {
       Handle directory = co_await session.client.lookup({session.root, name});

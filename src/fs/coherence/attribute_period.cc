@@ -1,5 +1,6 @@
 #include "fs/coherence/attribute_period.h"
 
+#include "base/planted_bug.h"
 #include "fs/coherence/session_provider.h"
 #include "fs/directory/cached_times.h"
 #include "fs/inode/inode_loader.h"
@@ -24,7 +25,7 @@ Task<ResourceId> find_root_resource(CoherenceContext& session, InodeId id) {
 }
 
 Task<> run_period(CoherenceContext& session, InodeId directory, const AttributePeriodUser& user) {
-  const LockGuard inode_guard =
+  LockGuard inode_guard =
       session.locks->try_acquire(get_inode_resource(directory), LockMode::kShared);
   if (!inode_guard) {
     co_return;
@@ -41,6 +42,11 @@ Task<> run_period(CoherenceContext& session, InodeId directory, const AttributeP
   // A shared period may have started before the root was held.
   if (co_await period.run(find_root_resource(session, directory)) != root) {
     co_return;
+  }
+  if (is_bug_planted(PlantedBug::kKeepCachedAttributes)) {
+    watchers.close();
+    root_guard = {};
+    inode_guard = {};
   }
   // The margin covers the kernel's ticks, and the wakeup of the process that invalidates.
   const Duration margin = session.node.options.cluster.lease / 10;

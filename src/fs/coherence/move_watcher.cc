@@ -3,6 +3,7 @@
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 #include "fs/coherence/session_provider.h"
 #include "fs/inode/inode.h"
 #include "fs/inode/inode_loader.h"
@@ -199,7 +200,7 @@ Task<> MoveWatcher::follow_changes(ResourceId resource, LockGuard guard) {
   WaitQueue granted;
   TaskScope move_lock_scope;
   for (bool is_checked = false; !is_checked && find_watch(resource) != nullptr;) {
-    if (guard) {
+    if (guard && !is_bug_planted(PlantedBug::kKeepCachedEntries)) {
       co_await revoke_cached_entries(resource);
     }
     if (guard && guard.is_revoked() && move_lock_scope.get_task_count() == 0) {

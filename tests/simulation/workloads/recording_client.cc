@@ -104,8 +104,9 @@ Task<Handle> RecordingClient::open_workload_directory(std::string name) {
 
 Task<Handle> RecordingClient::lookup(Path path) {
   const size_t index = record_invocation(make_operation(OperationType::kLookup, nullptr, path));
-  co_return record_opened_inode(
-      index, co_await file_system_.lookup(root_user_, path.directory->id, path.name));
+  auto call = cache_ ? cache_->lookup(path.directory->id, path.name)
+                     : file_system_.lookup(root_user_, path.directory->id, path.name);
+  co_return record_opened_inode(index, co_await call);
 }
 
 Task<Handle> RecordingClient::create(Path path, uint32_t type) {
@@ -190,7 +191,8 @@ Task<bool> RecordingClient::put(Path path, uint64_t length, RenameMode mode) {
 
 Task<std::optional<Attributes>> RecordingClient::get_attributes(Handle inode) {
   const size_t index = record_invocation(make_operation(OperationType::kGetAttributes, inode));
-  const Result<Attributes> result = co_await file_system_.get_attributes(inode->id);
+  auto call = cache_ ? cache_->get_attributes(inode->id) : file_system_.get_attributes(inode->id);
+  const Result<Attributes> result = co_await call;
   // Computation takes no simulated time, but clocks advance between two real stats.
   co_await sleep_for(std::chrono::microseconds(1));
   co_return record_return(index, result) ? std::optional(*result) : std::nullopt;

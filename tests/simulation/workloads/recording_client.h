@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/cluster/simulated_cluster.h"
+#include "simulation/workloads/kernel_directory_cache.h"
 
 namespace tandemfs {
 
@@ -37,6 +38,8 @@ class RecordingClient {
         history_(history),
         file_system_(cluster.get_file_system(node)),
         node_(node) {}
+
+  void enable_directory_cache() { cache_ = std::make_unique<KernelDirectoryCache>(file_system_); }
 
   // Opens the workload's directory, a child of the volume's root. It is not recorded.
   Task<Handle> open_workload_directory(std::string name);
@@ -88,6 +91,7 @@ class RecordingClient {
   FileSystem& file_system_;
   uint32_t node_;
   const Credentials root_user_;
+  std::unique_ptr<KernelDirectoryCache> cache_;
 };
 
 }  // namespace tandemfs
