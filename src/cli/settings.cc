@@ -211,6 +211,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"contention_split", &OptimizationOptions::disables_contention_split},
     {"cpu_placement", &OptimizationOptions::disables_cpu_placement},
     {"deferred_return", &OptimizationOptions::disables_deferred_return},
+    {"directory_cache", &OptimizationOptions::disables_directory_cache},
     {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
     {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
     {"name_visibility", &OptimizationOptions::disables_name_visibility},
