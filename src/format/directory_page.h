@@ -37,14 +37,18 @@ struct DirectoryFields {
   uint64_t change_count = 0;
   int64_t modification_time_ns = 0;
   int64_t change_time_ns = 0;
-  // The remaining fields are used in the root only.
+  // The next two fields are used in the root only.
   // 0 or kInSharedPeriod. Earlier versions stored a positive time, up to which the directory may
   // have changed without an update of its times.
   int64_t sharing_state = 0;
   uint64_t subdirectory_count = 0;
-  uint32_t last_writer = 0;  // One more than the id of the node that last changed the times.
+  // The remaining fields are hints.
+  // One more than the id of the node that last changed the root's times, or a bucket's entries.
+  uint32_t last_writer = 0;
   // Set when the writer differs from the last, and counted down by each further change.
-  uint32_t migration_count = 0;
+  uint8_t migration_count = 0;
+  uint8_t has_several_inserters = 0;  // Whether different nodes added the last two names.
+  uint16_t last_inserter = 0;         // One more than the id of the second.
 
   bool covers_hash(uint64_t hash) const { return first_hash <= hash && hash <= last_hash; }
   // Of the root: whether the directory is in a shared period.
@@ -82,7 +86,7 @@ inline constexpr size_t kMaxDirectoryChildCount = DirectoryPage::kCapacity / siz
 struct HashedName {
   std::string_view text;
   uint64_t hash = 0;
-  bool has_host_group = false;
+  bool has_host_group = false;  // A hint: whether the node has seen other names of its host.
 };
 
 // The offset of an entry in the `items` of a bucket, or their end if it is absent.

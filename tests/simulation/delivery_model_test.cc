@@ -6,6 +6,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "counters.h"
+
 namespace tandemfs {
 namespace {
 
@@ -33,6 +35,47 @@ TEST_F(DeliveryModelTest, LockWaitsCostLessThanSevenPercentOfTheRate) {
   model.run_deliveries(5s);
   EXPECT_GT(model.run_deliveries(2s).size(), 2 * 531);
   model.stop_and_verify();
+}
+
+struct DeliveryCounts {
+  size_t delivery_count = 0;
+  uint64_t revocation_count = 0;
+  uint64_t split_count = 0;  // Since the start.
+};
+
+// Of the third second on eight nodes.
+DeliveryCounts measure_deliveries(DeliveryModel::HostPart host_part) {
+  const uint64_t initial_split_count = get_counter("fs.directory_splits");
+  DeliveryModel model({.node_count = 8,
+                       .round_trip_us = 2000,
+                       .host_part = host_part,
+                       .changes_name = true,
+                       .has_continuous_clocks = true});
+  model.run_deliveries(2s);
+  const uint64_t initial_count = get_counter("lock.client.revocations");
+  const size_t delivery_count = model.run_deliveries(1s).size();
+  const auto counters = Counter::get_all_values();
+  model.stop_and_verify();
+  return {delivery_count, counters.at("lock.client.revocations") - initial_count,
+          counters.at("fs.directory_splits") - initial_split_count};
+}
+
+// Two of the five round trips in a mount's serial section are for locks.
+TEST_F(DeliveryModelTest, NodesWithTheirOwnHostNamesKeepTheirBuckets) {
+  using enum DeliveryModel::HostPart;
+  const DeliveryCounts grouped = measure_deliveries(kOfNode);
+  EXPECT_GT(grouped.delivery_count, measure_deliveries(kNone).delivery_count * 3 / 2);
+  EXPECT_LT(grouped.revocation_count, grouped.delivery_count / 100);
+}
+
+TEST_F(DeliveryModelTest, HostPartsThatIdentifyNoNodeCostNothing) {
+  using enum DeliveryModel::HostPart;
+  const DeliveryCounts plain = measure_deliveries(kNone);
+  for (const DeliveryModel::HostPart host_part : {kCommon, kRandom}) {
+    const DeliveryCounts counts = measure_deliveries(host_part);
+    EXPECT_GT(counts.delivery_count, plain.delivery_count * 9 / 10);
+    EXPECT_LT(counts.split_count, plain.split_count * 2);
+  }
 }
 
 TEST_F(DeliveryModelTest, PollersOfTheDirectoryTimeDoNotDelayWriters) {

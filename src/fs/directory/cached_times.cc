@@ -10,7 +10,7 @@ bool has_cached_times(const Directory& directory) {
       guard.get_cache().visible_sequence > session.journal->get_durable_sequence()) {
     return false;
   }
-  const auto root = DirectoryPage::decode(*guard.get_cache().value);
+  const auto root = DirectoryView::decode(*guard.get_cache().value, directory.get_root_resource());
   return root && root->sharing_state != kInSharedPeriod;
 }
 

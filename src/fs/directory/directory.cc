@@ -111,33 +111,18 @@ Status Directory::request_indexes(std::span<const DirectoryChild> children) cons
   return status;
 }
 
-Status Directory::read_locked_path(uint64_t hash, LockMode bucket_mode, Path& path) const {
-  path.push_back(TRY(read_root(LockMode::kShared)));
-  if (path.back().has_children == 0) {
-    return transaction_->acquire_lock(path.back().resource, bucket_mode);
-  }
+Result<std::vector<DirectoryNode>> Directory::read_path(uint64_t hash) const {
+  std::vector<DirectoryNode> path;
+  path.emplace_back(TRY(read_root(LockMode::kShared)));
   while (path.back().has_children != 0) {
-    const DirectoryView& parent = path.back();
-    const auto children = parent.get_children();
-    const DirectoryChild child = children[find_child_index(children, hash)];
-    if (parent.role == DirectoryRole::kIndex) {
-      get_session().hints.store_index(parent.get_address(),
-                                      {parent, {children.begin(), children.end()}});
+    const auto children = TRY(path.back().get_children());
+    path.emplace_back(
+        TRY(read_child(children[find_child_index(children, hash)], LockMode::kShared)));
+    if (!path.back().covers_hash(hash) || path.size() > kMaxDirectoryDepth) {
+      return report_corrupt_page(path.back().get_address());
     }
-    const DirectoryView node =
-        TRY(read_child(child, child.is_index ? LockMode::kShared : bucket_mode));
-    if (!node.covers_hash(hash) || path.size() == kMaxDirectoryDepth) {
-      return report_corrupt_page(node.get_address());
-    }
-    path.push_back(node);
   }
-  return {};
-}
-
-Result<std::vector<DirectoryNode>> Directory::read_path(uint64_t hash, LockMode bucket_mode) const {
-  Path path;
-  TRY(read_locked_path(hash, bucket_mode, path));
-  return std::vector<DirectoryNode>(path.begin(), path.end());
+  return path;
 }
 
 // It never waits. After a split, all pending names would otherwise queue for the old bucket.
@@ -171,38 +156,63 @@ Result<DirectoryView> Directory::find_bucket(uint64_t hash, LockMode mode, bool 
     TRY(transaction_->acquire_lock(root.resource, mode));
     return root;
   }
-  DirectoryChild child = root.get_children()[find_child_index(root.get_children(), hash)];
-  uint64_t hint_address = 0;
-  for (size_t depth = 0; child.is_index && depth < kMaxDirectoryDepth; ++depth) {
-    const DirectoryHints::Index* hint = hints.find_index(child.address);
-    if (hint == nullptr || !owns_page(hint->fields) || !hint->fields.covers_hash(hash)) {
-      break;
+  return descend_to_bucket(root, hash, mode, may_update);
+}
+
+Result<DirectoryView> Directory::descend_to_bucket(const DirectoryView& root, uint64_t hash,
+                                                   LockMode mode, bool may_update) const {
+  DirectoryHints& hints = get_session().hints;
+  std::span<const DirectoryChild> children = root.get_children();
+  uint64_t hint_address = 0;  // Of `children`, unless their page is locked.
+  for (size_t depth = 1; depth < kMaxDirectoryDepth; ++depth) {
+    const DirectoryChild child = children[find_child_index(children, hash)];
+    const ResourceId resource = get_child_resource(child);
+    const DirectoryHints::Index* hint = child.is_index ? hints.find_index(child.address) : nullptr;
+    const bool has_hint =
+        hint != nullptr && owns_page(hint->fields) && hint->fields.covers_hash(hash);
+    if (has_hint && transaction_->find_guard(resource) == nullptr) {
+      children = hint->children;
+      hint_address = child.address;
+      continue;
     }
-    hint_address = child.address;
-    child = hint->children[find_child_index(hint->children, hash)];
+    ResourceId& recent_bucket = hints.get_recent_bucket(inode.directory_root_address, hash);
+    recent_bucket = child.is_index ? 0 : resource;
+    if (may_update && !child.is_index) {
+      transaction_->expect_update(resource);
+    }
+    const auto page =
+        TRY(child.is_index ? try_read_node(resource, DirectoryRole::kIndex, LockMode::kShared)
+                           : try_read_node(resource, DirectoryRole::kBucket, mode));
+    if (!page || !page->covers_hash(hash)) {
+      recent_bucket = 0;
+      return hint_address != 0 ? drop_stale_hint(hint_address, resource)
+                               : report_corrupt_page(child.address);
+    }
+    if (!child.is_index) {
+      return *page;
+    }
+    children = page->get_children();
+    hint_address = 0;
+    if (!has_hint) {
+      index_lookup_count.add();
+      hints.store_index(child.address, {*page, {children.begin(), children.end()}});
+      if (root.is_shared()) {  // The hint suffices, and the next split then needs no revocation.
+        transaction_->get_guard(resource).return_when_idle();
+      }
+    }
   }
-  if (!child.is_index) {
-    recent_bucket = get_child_resource(child);
-    if (may_update) {
-      transaction_->expect_update(recent_bucket);
-    }
-    const auto bucket = TRY(try_read_node(recent_bucket, DirectoryRole::kBucket, mode));
-    if (bucket && bucket->covers_hash(hash)) {
-      return *bucket;
-    }
-    transaction_->get_guard(std::exchange(recent_bucket, 0)).return_when_idle();
-    hints.erase_index(hint_address);
-  }
-  index_lookup_count.add();
-  Path path;
-  TRY(read_locked_path(hash, mode, path));
-  if (root.is_shared()) {
-    // The hints suffice from now on, and the next split then needs no revocation.
-    for (size_t level = 1; level + 1 < path.size(); ++level) {
-      transaction_->get_guard(path[level].resource).return_when_idle();
-    }
-  }
-  return path.back();
+  return report_corrupt_page(root.get_address());
+}
+
+// An ordinary restart would wait for `wrong_child` again, after the index.
+tl::unexpected<Error> Directory::drop_stale_hint(uint64_t address, ResourceId wrong_child) const {
+  get_session().hints.erase_index(address);
+  transaction_->get_guard(wrong_child).return_when_idle();
+  return restart_without_locks();
+}
+
+tl::unexpected<Error> Directory::restart_without_locks() const {
+  return transaction_->restart_after([]() -> Task<Status> { co_return {}; });
 }
 
 boost::container::small_vector<const LockGuard*, 2> Directory::list_root_guards() const {

@@ -11,7 +11,6 @@
 // several nodes write, one starts a shared period, during which writers share the root's lock and
 // leave their times in the buckets. See shared_period.h.
 
-#include <boost/container/static_vector.hpp>
 #include <string_view>
 
 #include "fs/directory/context.h"
@@ -61,6 +60,7 @@ class Directory {
   // Dismisses the nodes that are queued for the root or its upgrade lock. Otherwise each would take
   // a turn of a round trip, only to find its work done.
   void request_retries() const;
+  tl::unexpected<Error> restart_without_locks() const;
   // The transaction's exclusive guards of the root and of its upgrade lock.
   boost::container::small_vector<const LockGuard*, 2> list_root_guards() const;
 
@@ -68,8 +68,8 @@ class Directory {
   Result<DirectoryView> read_child(const DirectoryChild& child, LockMode mode) const;
   // Locks and reads the index pages among `children` together, so that a walk restarts only twice.
   Status request_indexes(std::span<const DirectoryChild> children) const;
-  // The pages from the root to the bucket of `hash`, with the root and indexes locked shared.
-  Result<std::vector<DirectoryNode>> read_path(uint64_t hash, LockMode bucket_mode) const;
+  // The pages from the root to the bucket of `hash`, all locked shared.
+  Result<std::vector<DirectoryNode>> read_path(uint64_t hash) const;
   // `may_update`: see Transaction::expect_update.
   Result<DirectoryView> find_bucket(uint64_t hash, LockMode mode, bool may_update = false) const;
 
@@ -82,14 +82,14 @@ class Directory {
   Inode inode;
 
  private:
-  using Path = boost::container::static_vector<DirectoryView, kMaxDirectoryDepth>;
-
   // Returns nullopt unless the page is one of this directory with the role that its lock names.
   Result<std::optional<DirectoryView>> try_read_node(ResourceId resource, DirectoryRole role,
                                                      LockMode mode) const;
   Result<DirectoryView> read_node(ResourceId resource, DirectoryRole role, LockMode mode) const;
   bool owns_page(const DirectoryFields& fields) const;
-  Status read_locked_path(uint64_t hash, LockMode bucket_mode, Path& path) const;
+  Result<DirectoryView> descend_to_bucket(const DirectoryView& root, uint64_t hash, LockMode mode,
+                                          bool may_update) const;
+  tl::unexpected<Error> drop_stale_hint(uint64_t address, ResourceId wrong_child) const;
   bool try_hold_bucket(ResourceId resource, LockMode mode) const;
 
   Transaction* transaction_;

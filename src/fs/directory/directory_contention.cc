@@ -34,18 +34,33 @@ constexpr uint64_t kMaxContentionBucketCount = 4096;
 // directories of temporary files are also rarely listed.
 constexpr uint64_t kMaxCreationBucketCount = 16384;
 
+// Narrower buckets give up a host group only if they are contended, so that names with ever new
+// hosts add a bounded number of pages.
+constexpr uint64_t kMinSeparatedWidth = kMaxNameHash / 8192;
+constexpr uint64_t kMinDivisibleWidth = kMaxSplitIndexCount * kContentionSplitWays;
+
 using Children = std::vector<DirectoryChild>;
+
+// A split of the bucket of `hash`, if its last_hash - first_hash is still `width` or more.
+struct BucketSplit {
+  uint64_t hash = 0;
+  uint64_t width = 0;
+  // How many such buckets cover the directory, or else the host group of `hash`.
+  uint64_t bucket_count = 0;
+  uint64_t ways = 0;
+  bool splits_siblings = false;
+  bool separates_group = false;  // The bucket extends beyond the host group of `hash`.
+};
 
 uint64_t count_active_nodes(const DirectoryContext& session) {
   const View& view = session.node.membership->get_view_tracker().get_view();
   return std::ranges::count(view.nodes, NodeState::kActive, &NodeEntry::state);
 }
 
-uint64_t get_min_contention_bucket_width(const DirectoryContext& session, EntryChangeKind kind) {
-  const uint64_t max_count =
-      kind == EntryChangeKind::kCreation ? kMaxCreationBucketCount : kMaxContentionBucketCount;
-  return kMaxNameHash / std::clamp(count_active_nodes(session) * kMaxContentionBucketsPerNode,
-                                   kMaxContentionBucketsPerNode, max_count);
+uint64_t get_max_bucket_count(const DirectoryContext& session, EntryChangeKind kind) {
+  return std::clamp(
+      count_active_nodes(session) * kMaxContentionBucketsPerNode, kMaxContentionBucketsPerNode,
+      kind == EntryChangeKind::kCreation ? kMaxCreationBucketCount : kMaxContentionBucketCount);
 }
 
 // A small cluster has a long queue when most of its nodes wait.
@@ -80,17 +95,33 @@ std::map<size_t, uint64_t> list_bucket_widths(const DirectoryNode& parent, uint6
   return widths;
 }
 
-// Splits child `index` of `parent`, and its siblings of about the same `width`. Names spread
+// Returns the indexes of the buckets below `root` that may each have a large share of the names.
+// Their widths do not show that if the names are in one host group.
+std::vector<size_t> list_wide_buckets(const DirectoryNode& root) {
+  const bool has_few_children = root.items.size() < kMaxSplitIndexCount * sizeof(DirectoryChild);
+  const auto widths =
+      list_bucket_widths(root, has_few_children ? kMinDivisibleWidth : kMinWideBucketWidth);
+  const auto indexes = std::views::keys(widths);
+  return {indexes.begin(), indexes.end()};
+}
+
+// Splits child `index` of `parent`, and its siblings of about the same width. Names spread
 // evenly, so those would follow, and each change of an index makes every node read it again.
 Status split_with_siblings(const Directory& directory, DirectoryNode& parent, size_t index,
-                           uint64_t width, uint64_t ways, bool splits_siblings) {
+                           const BucketSplit& split) {
+  const uint64_t ways = split.ways;
   Transaction& transaction = directory.get_transaction();
   const auto& session = transaction.get_session<DirectoryContext>();
   const Children children = TRY(parent.get_children());
   // A root with few buckets may serve few writers, and split_contended_root serves many.
   auto siblings = list_bucket_widths(
-      parent, parent.role == DirectoryRole::kRoot || !splits_siblings ? UINT64_MAX : width / 4 * 3);
+      parent, parent.role == DirectoryRole::kRoot || !split.splits_siblings ? UINT64_MAX
+                                                                            : split.width / 4 * 3);
   siblings.erase(index);
+  // Those lie between host groups.
+  std::erase_if(siblings, [&](const auto& sibling) {
+    return split.width < kHostGroupWidth && sibling.second >= kHostGroupWidth;
+  });
   const uint64_t max_count = std::max<uint64_t>(
       1, std::min({siblings.size() + 1, kContentionSplitWays, get_max_split_count(session, ways),
                    (kMaxDirectoryChildCount - children.size()) / (ways - 1)}));
@@ -103,13 +134,12 @@ Status split_with_siblings(const Directory& directory, DirectoryNode& parent, si
     }
   }
   TRY(transaction.acquire_lock(parent.resource, LockMode::kExclusive));
-  return split_buckets(directory, parent, part_counts);
+  return split_buckets(directory, parent, part_counts, /*buckets_per_part=*/0,
+                       split.separates_group ? std::optional(split.hash) : std::nullopt);
 }
 
-// Splits the bucket of `hash` several ways, if last_hash - first_hash is still `width` or more. The
-// indexes show that, so only the split itself waits in the bucket's queue.
-Task<> split_bucket(DirectoryContext& session, InodeId id, uint64_t hash, uint64_t width,
-                    uint64_t ways, bool splits_siblings) {
+// The indexes show the bucket's width, so only the split itself waits in its queue.
+Task<> split_bucket(DirectoryContext& session, InodeId id, BucketSplit split) {
   const auto step = [=](const Directory& directory) -> Result<bool> {
     std::vector<DirectoryNode> indexes;
     indexes.push_back(TRY(directory.read_root(LockMode::kShared)));
@@ -119,30 +149,30 @@ Task<> split_bucket(DirectoryContext& session, InodeId id, uint64_t hash, uint64
     size_t index = 0;
     for (;;) {
       const Children children = TRY(indexes.back().get_children());
-      index = find_child_index(children, hash);
+      index = find_child_index(children, split.hash);
       const DirectoryChild child = children[index];
-      if (get_child_width(indexes.back(), children, index) < width) {
+      if (get_child_width(indexes.back(), children, index) < split.width) {
         return true;
       }
       if (!child.is_index) {
         break;
       }
       indexes.push_back(TRY(directory.read_child(child, LockMode::kShared)));
-      if (!indexes.back().covers_hash(hash) || indexes.size() == kMaxDirectoryDepth) {
+      if (!indexes.back().covers_hash(split.hash) || indexes.size() == kMaxDirectoryDepth) {
         return report_corrupt_page(child.address);
       }
     }
     const bool has_capacity =
-        TRY(ensure_index_capacity(directory, indexes, ways - 1, SplitCause::kContention));
+        TRY(ensure_index_capacity(directory, indexes, split.ways - 1, SplitCause::kContention));
     if (!has_capacity) {
       return false;
     }
-    TRY(split_with_siblings(directory, indexes.back(), index, width, ways, splits_siblings));
+    TRY(split_with_siblings(directory, indexes.back(), index, split));
     directory.get_transaction().run_after_commit([] { contention_split_count.add(); });
     return true;
   };
   // Without space for the new pages, the bucket stays as it is.
-  std::ignore = co_await restructure_directory(session, id, step, ways);
+  std::ignore = co_await restructure_directory(session, id, step, split.ways);
 }
 
 // Divides at most `index_count` new indexes among the wide buckets directly below `root`. While the
@@ -151,12 +181,11 @@ Status split_wide_buckets(const Directory& directory, DirectoryNode& root, uint6
   std::map<size_t, uint64_t> part_counts;
   uint64_t remaining_count =
       std::min(index_count, kMaxDirectoryChildCount - TRY(root.get_children()).size());
-  for (const auto& [index, width] : list_bucket_widths(root, kMinWideBucketWidth)) {
-    if (remaining_count > 0) {
-      part_counts[index] =
-          std::clamp<uint64_t>((width + 1) / (kMaxNameHash / index_count), 1, remaining_count);
-      remaining_count -= part_counts[index];
-    }
+  const std::vector<size_t> indexes = list_wide_buckets(root);
+  for (size_t position = 0; position < indexes.size() && remaining_count > 0; ++position) {
+    const uint64_t part_count = divide_rounding_up(remaining_count, indexes.size() - position);
+    part_counts[indexes[position]] = part_count;
+    remaining_count -= part_count;
   }
   return split_buckets(directory, root, part_counts, kContentionSplitWays);
 }
@@ -189,12 +218,13 @@ Task<> split_contended_root(DirectoryContext& session, InodeId id, LockGuard roo
       transaction.adopt_guard(directory.get_root_resource(), std::move(root_guard));
     }
     DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
-    if (root.has_children != 0 &&
-        (max_index_count < 2 || list_bucket_widths(root, kMinWideBucketWidth).empty())) {
+    if (root.has_children != 0 && (max_index_count < 2 || list_wide_buckets(root).empty())) {
       return {};
     }
     const uint64_t index_count = TRY(claim_pages(transaction)) / kPagesPerIndex;
-    if (root.has_children != 0 && index_count < 2) {
+    // A bucket that stayed beside the new indexes would change the root with each of its splits.
+    if (root.has_children != 0 &&
+        index_count < std::max<size_t>(2, list_wide_buckets(root).size())) {
       return {};
     }
     TRY(directory.upgrade_shared_root());
@@ -224,56 +254,86 @@ void split_root_after_commit(const Directory& directory, uint32_t writer_count) 
 }
 
 // The `writer_count` nodes at one wide bucket imply as many at each of the others.
-Task<> split_contended_bucket(DirectoryContext& session, InodeId id, uint64_t hash, uint64_t width,
-                              uint64_t ways, uint32_t writer_count, bool splits_siblings) {
-  if (width >= kMinWideBucketWidth && writer_count >= kLongBucketQueueLength) {
-    co_await split_contended_root(session, id, {}, writer_count * (kMaxNameHash / width));
+Task<> split_contended_bucket(DirectoryContext& session, InodeId id, BucketSplit split,
+                              uint32_t writer_count) {
+  const uint64_t bucket_count = split.width >= kMinWideBucketWidth
+                                    ? std::max(kMaxNameHash / split.width, split.bucket_count)
+                                    : split.bucket_count;
+  if (bucket_count <= kMaxSplitIndexCount && writer_count >= kLongBucketQueueLength) {
+    co_await split_contended_root(session, id, {}, writer_count * bucket_count);
   }
-  co_await split_bucket(session, id, hash, width, ways, splits_siblings);
+  co_await split_bucket(session, id, split);
+}
+
+// Leaves `ways` and `splits_siblings` unset.
+BucketSplit measure_bucket(const DirectoryFields& bucket, HashedName name) {
+  const HashRange whole_range{bucket.first_hash, bucket.last_hash};
+  const bool has_group = name.has_host_group && bucket.role == DirectoryRole::kBucket;
+  const uint64_t width = (has_group ? get_group_range(bucket, name.hash) : whole_range).get_width();
+  return {.hash = name.hash,
+          .width = bucket.last_hash - bucket.first_hash,
+          .bucket_count = (has_group ? kHostGroupWidth : kMaxNameHash + 1) / width,
+          .separates_group = width < whole_range.get_width()};
+}
+
+// All nodes may have one host name, so a group can need as many buckets as a directory. If one node
+// adds all its names, only the consumers wait, and the other hosts need their shares too.
+uint64_t choose_split_ways(const DirectoryContext& session, const DirectoryFields& bucket,
+                           HashedName name, EntryChangeKind kind, uint64_t bucket_count) {
+  const bool is_group_of_one_node = name.has_host_group && bucket.role == DirectoryRole::kBucket &&
+                                    bucket.has_several_inserters == 0;
+  const uint64_t max_count =
+      is_group_of_one_node ? kContentionSplitWays : get_max_bucket_count(session, kind);
+  return std::min(max_count / bucket_count, kContentionSplitWays);
 }
 
 }  // namespace
 
-bool schedule_contention_split(const Directory& directory, DirectoryView& bucket, uint64_t hash,
+bool schedule_contention_split(const Directory& directory, DirectoryView& bucket, HashedName name,
                                EntryChangeKind kind, bool is_overwrite) {
   Transaction& transaction = directory.get_transaction();
   auto& session = transaction.get_session<DirectoryContext>();
   const bool is_root = bucket.role == DirectoryRole::kRoot;
-  const uint64_t width = bucket.last_hash - bucket.first_hash;
+  BucketSplit split = measure_bucket(bucket, name);
   const uint32_t writer_count = transaction.get_guard(bucket.resource).get_waiting_writer_count();
-  const bool has_long_queue =
-      width >= kMinWideBucketWidth && (is_root ? is_long_root_queue(session, writer_count)
-                                               : writer_count >= kLongBucketQueueLength);
+  const bool has_long_queue = split.bucket_count <= kMaxSplitIndexCount &&
+                              (is_root ? is_long_root_queue(session, writer_count)
+                                       : writer_count >= kLongBucketQueueLength);
   const uint16_t previous_count = bucket.contention_count;
   const uint16_t count = update_contention(transaction, bucket);
+  const bool has_waited = count > previous_count;
   // Behind a long queue, a second wait suffices. So does the first if the page is filling up,
   // because each node then makes so many changes in its turn that the count returns to 0.
   const bool is_filling = bucket.items.size() > DirectoryPage::kCapacity / 4;
-  bool is_contended = count >= kSplitContentionLevel || (has_long_queue && count > previous_count &&
-                                                         (previous_count > 0 || is_filling));
+  bool is_contended = count >= kSplitContentionLevel ||
+                      (has_long_queue && has_waited && (previous_count > 0 || is_filling));
   // Names spread evenly, so waits at the other buckets are evidence for this one. With hundreds of
   // buckets, its own count takes tens of seconds to rise. See journal/separate-machines.md.
   if (uint16_t* const directory_count =
           session.hints.find_contention_count(directory.inode.directory_root_address)) {
-    const bool has_waited = count > previous_count;
     *directory_count = advance_contention_count(*directory_count, has_waited);
     is_contended = is_contended || (has_waited && *directory_count >= kSplitContentionLevel);
   }
-  if (!is_contended || session.node.options.optimizations.disables_contention_split) {
+  if (is_contended) {
+    split.ways = choose_split_ways(session, bucket, name, kind, split.bucket_count);
+  }
+  // Hosts that share a bucket meet at every delivery, but make so many changes in each turn that it
+  // does not look contended. A single wait therefore separates them.
+  if (split.separates_group &&
+      (is_contended || (has_waited && split.width >= kMinSeparatedWidth))) {
+    split.ways = std::max<uint64_t>(split.ways, 3);
+  }
+  if (split.ways < 2 || session.node.options.optimizations.disables_contention_split) {
     return false;
   }
-  const uint64_t ways =
-      std::min(width / get_min_contention_bucket_width(session, kind), kContentionSplitWays);
-  if (ways < 2) {
-    return false;
-  }
+  split.splits_siblings = !is_overwrite && !split.separates_group &&
+                          (!name.has_host_group || bucket.has_several_inserters != 0);
   bucket.contention_count = 0;
   if (is_root) {
     split_root_after_commit(directory, writer_count);
   } else {
     transaction.run_after_commit([=, &session, id = directory.inode.id] {
-      session.scope.spawn(split_contended_bucket(session, id, hash, width, ways, writer_count,
-                                                 /*splits_siblings=*/!is_overwrite));
+      session.scope.spawn(split_contended_bucket(session, id, split, writer_count));
     });
   }
   return true;
@@ -282,8 +342,7 @@ bool schedule_contention_split(const Directory& directory, DirectoryView& bucket
 void schedule_root_split(const Directory& directory, const DirectoryView& root,
                          uint32_t writer_count) {
   const DirectoryContext& session = directory.get_session();
-  if (is_long_root_queue(session, writer_count) &&
-      !list_bucket_widths(root, kMinWideBucketWidth).empty() &&
+  if (is_long_root_queue(session, writer_count) && !list_wide_buckets(root).empty() &&
       !session.node.options.optimizations.disables_contention_split) {
     split_root_after_commit(directory, writer_count);
   }

@@ -6,10 +6,10 @@
 
 namespace tandemfs {
 
-// Counts the contention for `bucket`, of `hash`, which the caller is changing. Returns true if the
+// Counts the contention for `bucket`, of `name`, which the caller is changing. Returns true if the
 // bucket will be split several ways after the commit. The waits of an overwrite are for one name,
 // and so no evidence for other buckets.
-bool schedule_contention_split(const Directory& directory, DirectoryView& bucket, uint64_t hash,
+bool schedule_contention_split(const Directory& directory, DirectoryView& bucket, HashedName name,
                                EntryChangeKind kind, bool is_overwrite);
 
 // Splits the wide buckets directly below `root`, which the caller holds exclusively, after the

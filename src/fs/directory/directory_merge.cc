@@ -113,7 +113,7 @@ Task<Status> merge_empty_buckets(DirectoryContext& session, InodeId id, uint64_t
         return true;
       }
     }
-    Path path = TRY(directory.read_path(hash, LockMode::kShared));
+    Path path = TRY(directory.read_path(hash));
     if (path.back().contention_time_ns > max_change_time_ns) {
       return true;
     }
@@ -157,7 +157,7 @@ void schedule_bucket_merge(DirectoryContext& session, InodeId id, uint64_t hash,
 }
 
 Status require_empty_directory(const Directory& directory) {
-  const Path path = TRY(directory.read_path(0, LockMode::kShared));
+  const Path path = TRY(directory.read_path(0));
   if (!path.back().items.empty()) {
     return make_error(ENOTEMPTY);
   }

@@ -20,13 +20,19 @@ constexpr size_t kMaxSharedIndexDepth = 6;
 using Children = std::vector<DirectoryChild>;
 
 // Divides the content of `node` into `part_count` pages that have no address yet.
-Result<std::vector<DirectoryNode>> divide_node(const DirectoryNode& node, uint64_t part_count) {
+Result<std::vector<DirectoryNode>> divide_node(const DirectoryNode& node, uint64_t part_count,
+                                               SplitCause cause,
+                                               std::optional<uint64_t> group_hash) {
   DirectoryNode blank;
   blank.inode_address = node.inode_address;
   blank.inode_generation = node.inode_generation;
   blank.has_children = node.has_children;
   blank.role = node.has_children != 0 ? DirectoryRole::kIndex : DirectoryRole::kBucket;
   blank.contention_time_ns = node.contention_time_ns;
+  if (node.role == DirectoryRole::kBucket && cause == SplitCause::kCapacity) {
+    blank.last_writer = node.last_writer;
+    blank.migration_count = node.migration_count;
+  }
   std::vector<DirectoryNode> parts(part_count, blank);
   if (node.role == DirectoryRole::kBucket) {
     set_bucket_changes(parts.front(), get_bucket_changes(node));
@@ -43,17 +49,14 @@ Result<std::vector<DirectoryNode>> divide_node(const DirectoryNode& node, uint64
     }
     return parts;
   }
-  // The hash is keyed, so equal ranges get equal shares whatever the names are.
-  const uint64_t width = (node.last_hash - node.first_hash + 1) / part_count;
-  if (width == 0) {
-    return make_error(ENOSPC);
-  }
   const auto entries = TRY(node.get_entries());
+  const std::vector<uint64_t> boundaries =
+      TRY(choose_split_boundaries(node, entries, part_count, cause, group_hash));
   auto first = entries.begin();
   for (size_t index = 0; index < part_count; ++index) {
     DirectoryNode& part = parts[index];
-    part.first_hash = node.first_hash + index * width;
-    part.last_hash = index + 1 < part_count ? part.first_hash + width - 1 : node.last_hash;
+    part.first_hash = boundaries[index];
+    part.last_hash = index + 1 < part_count ? boundaries[index + 1] - 1 : node.last_hash;
     const auto end = std::ranges::upper_bound(entries, part.last_hash, {}, &DirectoryEntry::hash);
     part.items = encode_entries({first, end});
     first = end;
@@ -86,9 +89,10 @@ class NewPages {
 
   // Stores the parts of `node`. The first page of its kind is `reused_page`, unless that is 0.
   Result<Children> store_parts(const DirectoryNode& node, ResourceId reused_page,
-                               uint64_t part_count, uint64_t buckets_per_part) {
+                               uint64_t part_count, uint64_t buckets_per_part,
+                               std::optional<uint64_t> group_hash = {}) {
     Children children;
-    auto parts = TRY(divide_node(node, part_count));
+    auto parts = TRY(divide_node(node, part_count, cause_, group_hash));
     for (DirectoryNode& part : parts) {
       if (buckets_per_part != 0) {
         part.items = encode_children(
@@ -219,7 +223,8 @@ Status split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode
 }
 
 Status split_buckets(const Directory& directory, DirectoryNode& parent,
-                     const std::map<size_t, uint64_t>& part_counts, uint64_t buckets_per_part) {
+                     const std::map<size_t, uint64_t>& part_counts, uint64_t buckets_per_part,
+                     std::optional<uint64_t> group_hash) {
   Transaction& transaction = directory.get_transaction();
   const Children old_children = TRY(parent.get_children());
   std::vector<ResourceId> buckets;
@@ -237,7 +242,8 @@ Status split_buckets(const Directory& directory, DirectoryNode& parent,
     Children parts = {old_children[index]};
     if (const auto found = part_counts.find(index); found != part_counts.end()) {
       const DirectoryNode bucket = TRY(directory.read_child(parts.front(), LockMode::kExclusive));
-      parts = TRY(pages.store_parts(bucket, bucket.resource, found->second, buckets_per_part));
+      parts = TRY(
+          pages.store_parts(bucket, bucket.resource, found->second, buckets_per_part, group_hash));
     }
     children.insert(children.end(), parts.begin(), parts.end());
   }

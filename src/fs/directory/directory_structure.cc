@@ -37,7 +37,7 @@ Task<Status> split_full_bucket(DirectoryContext& session, InodeId id, uint64_t h
         return false;
       }
     }
-    std::vector<DirectoryNode> path = TRY(directory.read_path(hash, LockMode::kShared));
+    std::vector<DirectoryNode> path = TRY(directory.read_path(hash));
     DirectoryNode& bucket = path.back();
     if (bucket.items.size() + entry_bytes <= DirectoryPage::kCapacity) {
       return true;

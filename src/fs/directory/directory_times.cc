@@ -23,7 +23,7 @@ constexpr uint64_t kMaxSharedSubdirectoryCount = 256;
 // was set to a local time zone, it is better to let the clocks catch up.
 constexpr int64_t kMinResetLeadNs = 86'400'000'000'000;
 // After this many consecutive changes, a node keeps the directory's locks.
-constexpr uint32_t kSoleWriterChangeCount = 8;
+constexpr uint8_t kSoleWriterChangeCount = 8;
 
 bool has_other_last_writer(const DirectoryContext& session, const DirectoryView& root) {
   return root.last_writer != 0 && root.last_writer != session.node.options.node_id + 1;
@@ -63,8 +63,6 @@ bool should_share_root(const Directory& directory, DirectoryView& root) {
   return is_contended && follows_other_writer;
 }
 
-Task<Status> return_success() { co_return {}; }
-
 }  // namespace
 
 bool is_written_by_several_nodes(const DirectoryContext& session, const DirectoryView& root) {
@@ -99,7 +97,7 @@ Status prepare_directory_change(const Directory& directory) {
       !transaction.counts_subdirectories) {
     yielded_root_count.add();
     directory.request_retries();
-    return transaction.restart_after(return_success);
+    return directory.restart_without_locks();
   }
   return {};
 }

@@ -11,6 +11,25 @@ namespace {
 
 // Above this level, the next node probably asks for a bucket before a deferred return.
 constexpr uint16_t kMaxDeferredReturnContention = 3 * kContentionStep;
+// In a shared period, a node keeps a bucket whose previous changes, this many, were its own.
+constexpr uint8_t kOwnBucketChangeCount = 2;
+
+void record_inserter(const DirectoryContext& session, DirectoryFields& bucket) {
+  const auto inserter = static_cast<uint16_t>(session.node.options.node_id + 1);
+  bucket.has_several_inserters = bucket.last_inserter != 0 && bucket.last_inserter != inserter;
+  bucket.last_inserter = inserter;
+}
+
+// Returns whether this node is likely to make the next change of `bucket` too.
+bool record_bucket_writer(const DirectoryContext& session, DirectoryFields& bucket) {
+  const uint32_t writer = session.node.options.node_id + 1;
+  if (std::exchange(bucket.last_writer, writer) != writer) {
+    bucket.migration_count = kOwnBucketChangeCount;
+  } else if (bucket.migration_count > 0) {
+    --bucket.migration_count;
+  }
+  return bucket.migration_count == 0 && bucket.contention_count < kContentionStep;
+}
 
 }  // namespace
 
@@ -37,9 +56,12 @@ Status set_directory_entry(const Directory& directory, HashedName name,
   if (is_shared) {
     record_shared_change(directory, root.change_time_ns, bucket);
   }
-  if (!schedule_contention_split(directory, bucket, hash, kind,
+  if (target) {
+    record_inserter(session, bucket);
+  }
+  if (!schedule_contention_split(directory, bucket, name, kind,
                                  /*is_overwrite=*/position.entry && target) &&
-      kind != EntryChangeKind::kCreation) {
+      kind != EntryChangeKind::kCreation && !(is_shared && record_bucket_writer(session, bucket))) {
     if (is_shared || is_written_by_several_nodes(session, root)) {
       transaction.return_after_commit(
           bucket.resource,

@@ -65,7 +65,7 @@ Task<Path> draw_tree_path(ClientSession& session) {
 }
 
 std::string make_long_name(Workload& workload) {
-  std::string name = std::to_string(++workload.name_count);
+  std::string name = workload.add_host_part(std::to_string(++workload.name_count));
   name.resize(kMaxNameBytes, '_');
   return name;
 }

@@ -60,7 +60,12 @@ struct Workload {
   size_t audited_failure_count = 0;
 
   std::string make_unique_name() {
-    return history.get_title() + "." + std::to_string(++name_count);
+    return add_host_part(history.get_title() + "_" + std::to_string(++name_count));
+  }
+  // Puts three quarters of the names into three host groups, a few consecutive ones into each.
+  std::string add_host_part(const std::string& name) const {
+    const uint64_t host = name_count / 4 % 4;
+    return host == 0 ? name : "1700000000." + name + ".mx" + std::to_string(host);
   }
 };
 
