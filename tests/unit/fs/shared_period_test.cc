@@ -176,18 +176,23 @@ TEST_F(SharedPeriodTest, ChangeIsCountedIfAStatPrecedesItsCommit) {
     }
   };
   bool is_finished = false;
-  run_on_nodes(2, [&](uint32_t node) -> Task<> {
-    while (node == 1 && !is_finished) {
-      co_await create_entries(node);
+  // Node 1 often waits for node 0's buckets, so node 2 adds probes that nothing delays.
+  run_on_nodes(3, [&](uint32_t node) -> Task<> {
+    while (node != 0 && !is_finished) {
+      if (node == 1) {
+        co_await create_entries(node);
+      } else {
+        co_await sleep_for(2ms);
+      }
       EXPECT_TRUE(co_await get_node(node).get_attributes(directory));
     }
     TaskScope tasks;
     for (size_t index = 0; node == 0 && index < 300; ++index) {
       tasks.spawn(fill_journal(index));
     }
-    for (int index = 0; node == 0 && index < 300; ++index) {
+    for (int index = 0; node == 0 && index < 1500; ++index) {
       tasks.spawn(create_entries(node));
-      co_await sleep_for(1ms);
+      co_await sleep_for(200us);
     }
     is_finished = true;
   });
