@@ -40,6 +40,9 @@ than a descriptor of that directory. So the node keeps no state for a channel, a
 | umask | | The library sends it, since a caller may choose any. It reads `/proc/thread-self/status`, because `umask` cannot read without writing |
 | Capabilities | One read for user 0 | The same. Other users get none; the library repeats EACCES and EPERM by system calls |
 
+That read of the umask took 45% of the caller's CPU time in a profile, about 15 µs. A channel now keeps the value of its opening for modes such as 0600, where an old umask can change only bits that the
+owner could set anyway. Keeping it for all modes would ignore a later, stricter umask. `umask(previous_value)` changes nothing as long as the guess is right, but a wrong guess races with other threads.
+
 ## Large bodies
 
 | Option | Verdict |

@@ -120,18 +120,19 @@ class Producer {
   // A layout with one mailbox keeps its channel open.
   Result<Delivery::Flag> put_message(uint64_t id, const std::string& delivered_path,
                                      ByteSpan body) {
+    constexpr mode_t kMode = 0600;  // As of mail.
     const size_t name_offset = delivered_path.rfind('/') + 1;
     const char* const name = &delivered_path[name_offset];
     const unsigned flags = options_.workload.deliver_by_link ? TANDEMFS_NOREPLACE : 0;
     Status status;
     if (channel_) {
       status = check_call(
-          tandemfs_channel_put(channel_.get(), name, body.data(), body.size(), 0644, flags),
+          tandemfs_channel_put(channel_.get(), name, body.data(), body.size(), kMode, flags),
           "tandemfs_channel_put", delivered_path);
     } else {
       const File directory = TRY(File::open(delivered_path.substr(0, name_offset), O_PATH));
       status = check_call(
-          tandemfs_put(directory.get_descriptor(), name, body.data(), body.size(), 0644, flags),
+          tandemfs_put(directory.get_descriptor(), name, body.data(), body.size(), kMode, flags),
           "tandemfs_put", delivered_path);
       if (!options_.workload.has_many_mailboxes()) {
         channel_.reset(tandemfs_open_channel(directory.get_descriptor()));

@@ -14,7 +14,7 @@
 
 struct tandemfs_channel {  // NOLINT(readability-identifier-naming)
   tandemfs::FileDescriptor directory;
-  tandemfs::FileDescriptor control;  // Empty on another filesystem.
+  tandemfs::library::NodeConnection node;
 };
 
 namespace tandemfs::library {
@@ -46,7 +46,7 @@ int validate_operation(const Operation& operation, rlim_t max_file_size) {
                                                                                    : EFBIG;
 }
 
-int run_operations(int directory, const FileDescriptor& control, Operations operations) {
+int run_operations(int directory, const NodeConnection& node, Operations operations) {
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   for (Operation& operation : operations) {
@@ -55,17 +55,17 @@ int run_operations(int directory, const FileDescriptor& control, Operations oper
                           : E2BIG;
     operation.file_size = 0;
   }
-  send_operations(control, operations);
+  send_operations(node, operations);
   run_by_system_calls(directory, operations);
   const auto failed = std::ranges::find_if(operations, &Operation::error);
   return report_error(failed != operations.end() ? failed->error : 0);
 }
 
-int put_file(int directory, const FileDescriptor& control, const char* name, const void* data,
+int put_file(int directory, const NodeConnection& node, const char* name, const void* data,
              size_t size, mode_t mode, unsigned flags) {
   Operation put{
       .kind = TANDEMFS_PUT, .name = name, .data = data, .size = size, .mode = mode, .flags = flags};
-  return run_operations(directory, control, {&put, 1});
+  return run_operations(directory, node, {&put, 1});
 }
 
 }  // namespace
@@ -75,7 +75,7 @@ using namespace tandemfs::library;
 
 int tandemfs_put(int directory, const char* name, const void* data, size_t size, mode_t mode,
                  unsigned flags) {
-  return put_file(directory, open_control_file(directory), name, data, size, mode, flags);
+  return put_file(directory, {open_control_file(directory)}, name, data, size, mode, flags);
 }
 
 tandemfs_channel* tandemfs_open_channel(int directory) {
@@ -84,7 +84,7 @@ tandemfs_channel* tandemfs_open_channel(int directory) {
   auto* const channel =
       static_cast<tandemfs_channel*>(copy ? std::malloc(sizeof(tandemfs_channel)) : nullptr);
   if (channel != nullptr) {
-    std::construct_at(channel)->control = open_control_file(copy.get());
+    std::construct_at(channel)->node = {open_control_file(copy.get()), read_umask()};
     channel->directory = std::move(copy);
   }
   return channel;
@@ -99,10 +99,10 @@ void tandemfs_close_channel(tandemfs_channel* channel) {
 
 int tandemfs_channel_put(tandemfs_channel* channel, const char* name, const void* data, size_t size,
                          mode_t mode, unsigned flags) {
-  return put_file(channel->directory.get(), channel->control, name, data, size, mode, flags);
+  return put_file(channel->directory.get(), channel->node, name, data, size, mode, flags);
 }
 
 int tandemfs_run_batch(tandemfs_channel* channel, tandemfs_operation* operations,
                        size_t operation_count) {
-  return run_operations(channel->directory.get(), channel->control, {operations, operation_count});
+  return run_operations(channel->directory.get(), channel->node, {operations, operation_count});
 }

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <cstdlib>
 #include <cstring>
-#include <optional>
 
 #include "fuse/protocol/rename_ioctl_protocol.h"
 
@@ -14,17 +13,6 @@ namespace tandemfs::library {
 namespace {
 
 static_assert(TANDEMFS_MAX_FILE_SIZE == kMaxPutBytes);
-
-// umask(2) cannot read the value without changing it for all threads.
-std::optional<uint32_t> read_umask() {
-  constexpr std::string_view kKey = "\nUmask:\t";
-  const FileDescriptor file(open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC));
-  char text[256] = {};  // It is the second line.
-  const char* const line =
-      read(file.get(), text, sizeof(text) - 1) > 0 ? std::strstr(text, "\nUmask:\t") : nullptr;
-  return line != nullptr ? std::optional<uint32_t>(std::strtoul(line + kKey.size(), nullptr, 8))
-                         : std::nullopt;
-}
 
 // Returns nullopt for UTIME_NOW, UTIME_OMIT, and a time that the request cannot hold.
 std::optional<int64_t> convert_to_nanoseconds(timespec time) {
@@ -161,11 +149,31 @@ class Request {
   size_t length_ = 0;
 };
 
-bool needs_umask(const Operation& operation) {
-  return operation.kind == TANDEMFS_PUT && operation.attributes == nullptr;
+std::optional<uint32_t> select_umask(const NodeConnection& node, Operations operations) {
+  mode_t masked_bits = 0;
+  for (const Operation& operation : operations) {
+    masked_bits |= operation.kind == TANDEMFS_PUT && operation.attributes == nullptr
+                       ? operation.mode & ACCESSPERMS
+                       : 0;
+  }
+  if (masked_bits == 0) {
+    return 0;
+  }
+  return node.owner_umask && (masked_bits & ~S_IRWXU) == 0 ? node.owner_umask : read_umask();
 }
 
 }  // namespace
+
+// umask(2) cannot read the value without changing it for all threads.
+std::optional<uint32_t> read_umask() {
+  constexpr std::string_view kKey = "\nUmask:\t";
+  const FileDescriptor file(open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC));
+  char text[256] = {};  // It is the second line.
+  const char* const line =
+      read(file.get(), text, sizeof(text) - 1) > 0 ? std::strstr(text, "\nUmask:\t") : nullptr;
+  return line != nullptr ? std::optional<uint32_t>(std::strtoul(line + kKey.size(), nullptr, 8))
+                         : std::nullopt;
+}
 
 FileDescriptor open_control_file(int directory) {
   char path[kControlPath.size() + 1] = {};
@@ -174,15 +182,14 @@ FileDescriptor open_control_file(int directory) {
       openat(directory, path, O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY));
 }
 
-void send_operations(const FileDescriptor& control, Operations operations) {
+void send_operations(const NodeConnection& node, Operations operations) {
   const std::optional<uint32_t> umask =
-      control && std::ranges::any_of(operations, needs_umask) ? read_umask() : 0;
+      node.control ? select_umask(node, operations) : std::nullopt;
   // Each repetition follows a restart of the node, in which another operation has finished.
   while (true) {
     Request request;
     for (Operation& operation : operations) {
-      if (operation.error != kNeedsRequest ||
-          (control && umask && request.add_operation(operation))) {
+      if (operation.error != kNeedsRequest || (umask && request.add_operation(operation))) {
         continue;
       }
       if (!request.empty()) {
@@ -193,7 +200,7 @@ void send_operations(const FileDescriptor& control, Operations operations) {
     if (request.empty()) {
       return;
     }
-    request.send(control, *umask);
+    request.send(node.control, *umask);
   }
 }
 

@@ -162,6 +162,19 @@ TEST_F(LibraryTest, PutTakesOneRequestAndOneCommit) {
   EXPECT_EQ(read_file(remote / "100"), body);
 }
 
+TEST_F(LibraryTest, ChannelRespectsALaterUmask) {
+  run_in_parallel(1, [&](size_t) {
+    ASSERT_EQ(unshare(CLONE_FS), 0);
+    umask(0100);
+    const Channel channel = open_channel(local);
+    umask(0177);
+    ASSERT_EQ(tandemfs_channel_put(channel.get(), "private", "", 0, 0700, 0), 0);
+    ASSERT_EQ(tandemfs_channel_put(channel.get(), "public", "", 0, 0604, 0), 0);
+  });
+  EXPECT_EQ(get_status(remote / "private").st_mode, S_IFREG | 0600);
+  EXPECT_EQ(get_status(remote / "public").st_mode, S_IFREG | 0600);
+}
+
 TEST_F(LibraryTest, BodiesOfAnySizeAreStoredAndRead) {
   const Channel channel = open_channel(local);
   const Channel remote_channel = open_channel(remote);
