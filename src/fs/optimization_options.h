@@ -12,6 +12,7 @@ struct OptimizationOptions {
   bool disables_cpu_placement = false;
   bool disables_deferred_return = false;
   bool disables_directory_cache = false;
+  bool disables_early_create_reply = false;
   bool disables_exclusive_grant = false;
   bool disables_flushless_handoff = false;
   bool disables_name_visibility = false;

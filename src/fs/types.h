@@ -25,6 +25,11 @@ struct InodeId {
   auto operator<=>(const InodeId&) const = default;
 };
 
+struct RecordId {
+  uint64_t journal_id = 0;
+  uint64_t sequence = 0;
+};
+
 // A caller's change, which takes effect if and only if its journal record does.
 struct JournaledChange {
   uint64_t journal_id = 0;

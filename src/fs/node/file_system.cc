@@ -166,6 +166,21 @@ class ClusterFileSystem final : public FileSystem {
         }));
   }
 
+  Task<Result<Attributes>> begin_create(const Credentials& caller, InodeId directory,
+                                        std::string_view name, uint32_t mode,
+                                        RecordId& record) override {
+    return create_latency.measure(run_change(
+        caller,
+        [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
+          return create_inode(transaction, caller, directory, name, inode, std::nullopt);
+        },
+        &record));
+  }
+
+  Task<Result<bool>> wait_for_record(RecordId record) override {
+    return supervisor_.wait_for_record(record);
+  }
+
   Task<Result<Attributes>> open_or_create(const Credentials& caller, InodeId directory,
                                           std::string_view name, uint32_t mode,
                                           int open_flags) override {
@@ -387,14 +402,15 @@ class ClusterFileSystem final : public FileSystem {
 
   // Runs an operation that changes no file data.
   template <typename Body>
-  Task<BodyResult<Body>> run_change(const Credentials& caller, Body body) {
+  Task<BodyResult<Body>> run_change(const Credentials& caller, Body body,
+                                    RecordId* unawaited_record = nullptr) {
     return supervisor_.run_operation(
         [this, &caller, body = std::move(body)](Transaction& transaction) -> BodyResult<Body> {
           transaction.report_change_to(caller);
           TRY(check_writer(transaction, node_.lost_file_locks, make_writer(caller)));
           return body(transaction);
         },
-        OperationKind::kChange);
+        OperationKind::kChange, unawaited_record);
   }
 
   // Runs an operation that may change what kernels cache of an inode.

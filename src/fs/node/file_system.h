@@ -80,6 +80,13 @@ class FileSystem {
   // Creates an inode of any type. Fails with EEXIST if the name exists.
   virtual Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
                                           std::string_view name, NewInode inode) = 0;
+  // The same for a regular file, but a success returns before it is durable, and sets `record`. The
+  // caller must pass that to wait_for_record before it reports the success. Other operations wait.
+  virtual Task<Result<Attributes>> begin_create(const Credentials& caller, InodeId directory,
+                                                std::string_view name, uint32_t mode,
+                                                RecordId& record) = 0;
+  // Returns true once `record` is durable, and false if a fence has kept it from taking effect.
+  virtual Task<Result<bool>> wait_for_record(RecordId record) = 0;
   // open(O_CREAT) without O_EXCL. If the name is a regular file, checks the access mode of
   // `open_flags` and applies O_TRUNC. Fails with EISDIR for a directory and EEXIST for another
   // type.

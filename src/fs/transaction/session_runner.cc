@@ -17,6 +17,17 @@ Task<Status> SessionRunner::wait_for_state_change() {
   co_return {};
 }
 
+Task<Result<bool>> SessionRunner::wait_for_record(RecordId record) {
+  return run_in_session<TransactionContext>(
+      [this, record](TransactionContext& session) -> Task<Result<bool>> {
+        if (session.journal->get_id() != record.journal_id) {
+          co_return is_record_committed(record.journal_id, record.sequence);
+        }
+        co_await session.journal->wait_until_durable(record.sequence);
+        co_return true;
+      });
+}
+
 bool SessionRunner::is_record_committed(uint64_t journal_id, uint64_t sequence) const {
   const bool is_committed = sequence <= journal_results_.at(journal_id);
   resolved_operation_count.add(is_committed ? 1 : 0);

@@ -39,9 +39,11 @@ class SessionRunner {
     }
   }
 
-  // Runs the transaction `body` exactly once, however many sessions that takes.
+  // Runs the transaction `body` exactly once, however many sessions that takes. If
+  // `unawaited_record` is set, a change returns once it has appended that record.
   template <typename Body>
-  Task<BodyResult<Body>> run_operation(Body body, OperationKind kind = OperationKind::kQuery) {
+  Task<BodyResult<Body>> run_operation(Body body, OperationKind kind = OperationKind::kQuery,
+                                       RecordId* unawaited_record = nullptr) {
     std::optional<BodyResult<Body>> result;
     std::optional<Completion> completion;
     uint64_t journal_id = 0;
@@ -68,7 +70,9 @@ class SessionRunner {
       if (needs_confirmation) {
         co_await session.confirm_admission();
       }
-      if (completion->durable_sequence != 0) {
+      if (unawaited_record != nullptr && completion->has_appended) {
+        *unawaited_record = {journal_id, completion->durable_sequence};
+      } else if (completion->durable_sequence != 0) {
         co_await session.journal->wait_until_durable(completion->durable_sequence);
       }
       co_return {};
@@ -79,6 +83,9 @@ class SessionRunner {
     }
     co_return std::move(*result);
   }
+
+  // Returns whether `record` has taken effect, once it is durable or its session has ended.
+  Task<Result<bool>> wait_for_record(RecordId record);
 
  protected:
   SessionRunner() = default;

@@ -18,12 +18,18 @@ Status initialize_connection(MountContext& context, Request& request) {
   return request.reply_with_struct(make_init_reply(init));
 }
 
+Task<Status> start_create_handler(FuseAdapter& adapter, Request& request) {
+  return adapter.pending_creates.can_reply_early(request)
+             ? adapter.pending_creates.create_file(request)
+             : create_and_open(adapter, request);
+}
+
 // For the requests that follow the path walk of their call, if it has one.
 HandlerResult start_call_handler(FuseAdapter& adapter, Request& request) {
   adapter.record_end_of_walk(request);
   switch (request.get_opcode()) {
       // clang-format off
-    case FUSE_CREATE:      return create_and_open(adapter, request);
+    case FUSE_CREATE:      return start_create_handler(adapter, request);
     case FUSE_MKNOD:       return make_special_file(adapter, request);
     case FUSE_MKDIR:       return make_directory(adapter, request);
     case FUSE_SYMLINK:     return make_symbolic_link(adapter, request);
@@ -51,6 +57,14 @@ HandlerResult start_call_handler(FuseAdapter& adapter, Request& request) {
     default:               return Status(make_error(ENOSYS));
       // clang-format on
   }
+}
+
+Task<Status> run_after_create(FuseAdapter& adapter, Request& request) {
+  const bool is_unanswered = co_await adapter.pending_creates.wait_for_create(request);
+  if (!is_unanswered) {
+    co_return {};
+  }
+  co_return co_await adapter.start_handler(request);
 }
 
 }  // namespace
@@ -82,6 +96,9 @@ bool FuseAdapter::handle_notification(ByteSpan message) {
 HandlerResult FuseAdapter::start_handler(Request& request) {
   if (control_channel.answer_control_request(request)) {
     return Status();
+  }
+  if (pending_creates.contains_node(request.get_node_id())) {
+    return run_after_create(*this, request);
   }
   switch (request.get_opcode()) {
       // clang-format off

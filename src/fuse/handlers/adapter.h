@@ -10,6 +10,7 @@
 #include "fuse/handlers/control_channel.h"
 #include "fuse/handlers/directory_handlers.h"
 #include "fuse/handlers/lookup_handler.h"
+#include "fuse/handlers/pending_creates.h"
 
 namespace tandemfs {
 
@@ -26,6 +27,7 @@ struct FuseAdapter : MountContext {
   MovedDirectories moved_directories{*this};
   LookupHandler lookup_handler{*this, moved_directories};
   GetattrHandler getattr_handler{*this, moved_directories};
+  PendingCreates pending_creates{*this};
   DirectoryHandlers directory_handlers{*this};
   ControlChannel control_channel{*this};
 };

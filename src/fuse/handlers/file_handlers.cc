@@ -185,6 +185,13 @@ void restore_open_file(MountContext& context, const HandleRecord& file) {
   record_open(context, file.node, file.open_flags, file.handle);
 }
 
+void replace_created_inode(MountContext& context, const HandleRecord& file, InodeId inode) {
+  record_release(context, file.node, file.handle);
+  context.nodes.replace_inode(file.node, inode);
+  context.nodes.get_node(file.node).kernel_size = {0, 0};
+  record_open(context, file.node, file.open_flags, file.handle).record_opening_size(file.handle, 0);
+}
+
 bool reply_with_created_file(MountContext& context, Request& request, const fuse_entry_out& entry,
                              int open_flags) {
   const fuse_open_out file = make_direct_io_file(context);

@@ -17,6 +17,8 @@ OpenFile make_open_file(const MountContext& context, const Request& request, uin
 
 // For a file that the node's previous process has opened.
 void restore_open_file(MountContext& context, const HandleRecord& file);
+// Gives the node of `file`, which has no other handle, the new and empty `inode`.
+void replace_created_inode(MountContext& context, const HandleRecord& file, InodeId inode);
 
 // The body of the reply to CREATE.
 struct CreateReply {

@@ -182,7 +182,8 @@ Task<> finish_committed_removal(MountContext& context, int device, RequestRecord
 }  // namespace
 
 Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
-                                                     DirectoryHandlers& directories, int device) {
+                                                     DirectoryHandlers& directories,
+                                                     PendingCreates& creates, int device) {
   std::vector<NodeRecord*> nodes = context.connection.get_nodes().list_records();
   std::ranges::sort(nodes, {}, &NodeRecord::last_lookup_id);
   std::vector<KernelNode> restored_nodes;
@@ -203,6 +204,7 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
   }
 
   answer_interrupted_batches(context.connection, device);
+  std::vector<RequestRecord*> answered_creates;
   std::vector<RequestRecord*> committed_removals;
   std::vector<RepeatedRequest> repeated_requests;
   for (RequestRecord* const record : context.connection.list_requests()) {
@@ -211,6 +213,9 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
     Result<Bytes> reply = make_error(EIO);
     if (opcode == FUSE_RELEASE || opcode == FUSE_RELEASEDIR) {
       reply = Bytes();
+    } else if (request.reply_node != 0) {
+      answered_creates.push_back(record);
+      continue;
     } else if (const std::optional<fuse_fallocate_in> range = find_remaining_allocation(request)) {
       // A repetition of the whole range could erase another node's later write.
       repeated_request_count.add();
@@ -268,6 +273,9 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
   }
   for (const auto& [node, offsets] : append_offsets) {
     context.kernel_sizes.get_size(node).restore_append_offsets(offsets);
+  }
+  for (RequestRecord* const request : answered_creates) {
+    creates.restore_create(*request);
   }
   for (RequestRecord* const request : committed_removals) {
     context.handlers.spawn(finish_committed_removal(context, device, *request));

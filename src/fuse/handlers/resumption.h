@@ -6,6 +6,7 @@
 // change, the reply follows from that. Otherwise it runs as a new request.
 
 #include "fuse/handlers/directory_handlers.h"
+#include "fuse/handlers/pending_creates.h"
 
 namespace tandemfs {
 
@@ -17,6 +18,7 @@ struct RepeatedRequest {
 // Restores the nodes and handles of the node's previous process, and answers those of its requests
 // that must not run again. Returns the others.
 Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
-                                                     DirectoryHandlers& directories, int device);
+                                                     DirectoryHandlers& directories,
+                                                     PendingCreates& creates, int device);
 
 }  // namespace tandemfs

@@ -8,8 +8,8 @@
 
 #include "fs/coherence/file_locks.h"
 #include "fuse/locks/lock_holder_monitor.h"
+#include "fuse/mount/kernel_probes.h"
 #include "fuse/mount/session.h"
-#include "fuse/mount/splice_probe.h"
 #include "lock/status.h"
 
 namespace tandemfs {
@@ -329,6 +329,14 @@ Status run_mount(const ClusterKey& key, MountOptions mount_options, FuseOptions 
   } else {
     fuse_options.mount_points = TRY(resolve_mount_points(fuse_options.mount_points));
     warn_of_cached_splice();
+  }
+  if (!mount_options.optimizations.disables_early_create_reply) {
+    const Status status = verify_getattr_after_create();
+    fuse_options.answers_creates_early = status.has_value();
+    if (!status) {
+      spdlog::warn("each create keeps its directory locked until it is durable: {}",
+                   status.error().to_string());
+    }
   }
   Notifiers notifiers;
   for (const ConnectionState& connection : link.connections) {

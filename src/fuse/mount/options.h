@@ -20,6 +20,7 @@ struct FuseOptions {
   Duration polling_duration{};           // See EventLoop::set_polling_duration.
   bool serves_rename_ioctl = false;      // See ControlChannel.
   bool caches_directories = true;        // See EntryCache and AttributeCache.
+  bool answers_creates_early = false;    // See PendingCreates. run_mount sets it.
   bool protects_mount_points = false;    // See protect_mount_point.
   std::vector<std::string> mount_flags;  // "ro" and "noexec".
 };

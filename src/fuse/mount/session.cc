@@ -103,8 +103,8 @@ Task<Status> FuseSession::resume_mount() {
   if (const Bytes init = connection_.copy_init_request(); !init.empty()) {
     dispatch_request({init});
   }
-  inherited_requests_ =
-      co_await resume_connection(*adapter_, adapter_->directory_handlers, device_.get());
+  inherited_requests_ = co_await resume_connection(*adapter_, adapter_->directory_handlers,
+                                                   adapter_->pending_creates, device_.get());
   // The earlier notifier and its watchdog may have died too.
   for (const NodeId node : connection_.list_nodes_with_pages()) {
     page_drops_.spawn(notifier_.drop_pages(node, 0, 0));
@@ -122,6 +122,9 @@ Status FuseSession::attach_to_device(FileDescriptor device) {
   if (options_.serves_rename_ioctl) {
     adapter_->control_channel.enable_ioctls();
   }
+  if (options_.answers_creates_early) {
+    adapter_->pending_creates.enable_early_replies();
+  }
   return notifier_.attach_to_session(device_.get());
 }
 
@@ -130,7 +133,10 @@ Task<Status> FuseSession::serve_requests() {
   link_.record_successful_start();
   for (const auto& [record, message] : std::exchange(inherited_requests_, {})) {
     const ReceivedRequest received{message, record};
-    if (link_.is_crash_loop) {
+    // The GETATTR that ends an `open` must not fail once the file exists.
+    const NodeId node = record->header.nodeid;
+    if (link_.is_crash_loop && (!connection_.is_end_of_open(record->header) ||
+                                adapter_->pending_creates.contains_node(node))) {
       // It has had no effect. Postfix retries after EAGAIN.
       Request(adapter_->requests, received).reply_with_error(EAGAIN);
     } else {

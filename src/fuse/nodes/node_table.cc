@@ -169,6 +169,13 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, Reuse re
   return node;
 }
 
+void NodeTable::replace_inode(NodeId id, InodeId inode) {
+  nodes_.modify(nodes_.find(id), [&](KernelNode& node) { node.inode = inode; });
+  if (on_node_named) {
+    on_node_named(get_node(id));
+  }
+}
+
 void NodeTable::forget_lookups(NodeId id, uint64_t count) {
   const KernelNode& node = get_node(id);
   CHECK(node.lookup_count >= count);

@@ -102,7 +102,7 @@ class NodeTable : boost::noncopyable {
 
   explicit NodeTable(InodeId root, NodeId first_id = kRootNodeId + 1);
 
-  // If set, called for each new node, and after each change of a node's name.
+  // If set, called for each new node, and after each change of a node's name or inode.
   std::function<void(const KernelNode&)> on_node_named;
   // Adds the nodes of an earlier process, the most recently looked up one last. Later nodes get IDs
   // from `next_id`. Requires a table without lookups.
@@ -141,6 +141,8 @@ class NodeTable : boost::noncopyable {
 
   // Counts one lookup of `inode` as `entry`, and marks the node as the most recently used.
   const KernelNode& add_lookup(EntryName entry, InodeId inode, Reuse reuse = Reuse::kSameEntry);
+  // For a node whose create has been lost and repeated.
+  void replace_inode(NodeId id, InodeId inode);
   // Removes the node, other than the root, when no lookup remains.
   void forget_lookups(NodeId id, uint64_t count);
 

@@ -145,10 +145,22 @@ void ConnectionState::recover_state(int device) {
   order_stores();
   messages_->populate_read_buffer();
   has_recovered_ = true;
+  std::vector<RequestRecord*> answered_creates;
   for (RequestRecord* const request : requests_.list_records()) {
     if (is_request_waiting(device, request->header.unique)) {
       undo_reply(*request);
+    } else if (request->header.opcode == FUSE_CREATE && request->reply_node != 0) {
+      answered_creates.push_back(request);
     } else {
+      erase_request(*request);
+    }
+  }
+  // The loop above has ended the opens whose GETATTR was answered.
+  for (RequestRecord* const request : answered_creates) {
+    const NodeRecord* const node = nodes_.find_record(request->reply_node);
+    if ((ByteReader(request->body_prefix).read_struct<fuse_create_in>()->flags & O_EXCL) == 0 ||
+        node == nullptr || node->opening_thread_id == 0 ||
+        handles_.find_record({node->id, request->reply_handle}) == nullptr) {
       erase_request(*request);
     }
   }
@@ -317,14 +329,10 @@ void ConnectionState::undo_reply(RequestRecord& request) {
   request.reply_node = 0;
 }
 
-void ConnectionState::record_end_of_open(const fuse_in_header& answered_request) {
-  if (answered_request.opcode != FUSE_GETATTR) {
-    return;
-  }
-  NodeRecord* const node = nodes_.find_record(answered_request.nodeid);
-  if (node != nullptr && node->opening_thread_id == answered_request.pid) {
-    node->opening_thread_id = 0;
-  }
+bool ConnectionState::is_end_of_open(const fuse_in_header& request) {
+  const NodeRecord* const node =
+      request.opcode == FUSE_GETATTR ? nodes_.find_record(request.nodeid) : nullptr;
+  return node != nullptr && request.pid != 0 && node->opening_thread_id == request.pid;
 }
 
 RequestRecord* ConnectionState::add_request_part(const fuse_in_header& header,
@@ -340,7 +348,9 @@ RequestRecord* ConnectionState::add_request_part(const fuse_in_header& header,
 }
 
 void ConnectionState::erase_request(RequestRecord& request) {
-  record_end_of_open(request.header);
+  if (is_end_of_open(request.header)) {
+    nodes_.find_record(request.header.nodeid)->opening_thread_id = 0;
+  }
   if (request.message_offset != MessageStore::kNotStored) {
     messages_->free_range(request.message_offset, request.header.len);
   }
@@ -350,6 +360,7 @@ void ConnectionState::erase_request(RequestRecord& request) {
 void ConnectionState::record_name(const KernelNode& node) {
   fields_->max_node_id = std::max(fields_->max_node_id, node.id);
   if (NodeRecord* const record = nodes_.insert_record({.id = node.id, .inode = node.inode})) {
+    record->inode = node.inode;
     record->is_shared = node.permissions.has_raised_link_count();
     set_name(*record, node.get_entry_name());
   }

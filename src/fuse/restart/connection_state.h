@@ -49,7 +49,7 @@ struct HandleRecord {
   std::pair<NodeId, uint64_t> get_key() const { return {node, handle}; }
 };
 
-// Exists from the read of a request until its handler has returned.
+// Exists from the read of a request until its handler has returned, or as PendingCreates says.
 struct RequestRecord {
   enum class Outcome : uint8_t { kNoEffect, kCommitted, kUnknown };
 
@@ -110,8 +110,10 @@ class ConnectionState {
   // short.
   RequestRecord* add_request_part(const fuse_in_header& header, uint32_t part_index);
   void erase_request(RequestRecord& request);
+  // Whether `request` is the GETATTR with which `open` follows a CREATE.
+  bool is_end_of_open(const fuse_in_header& request);
 
-  // Follows the creation of `node`, and each change of its name.
+  // Follows the creation of `node`, and each change of its name or inode.
   void record_name(const KernelNode& node);
   void record_cached_directory(NodeId node);
   void record_append_offsets(NodeId node, SizeBounds offsets);
@@ -121,7 +123,8 @@ class ConnectionState {
   Bytes copy_init_request() const;
   // Is empty if the request's data did not fit. Is valid until erase_request.
   ByteSpan get_message(const RequestRecord& request) const;
-  // In the order of their IDs.
+  // In the order of their IDs. After recover_state, only an answered exclusive CREATE whose `open`
+  // has not ended has a reply_node.
   std::vector<RequestRecord*> list_requests() const;
   // Also lists the directories that may have cached attributes. Any process may call this one.
   std::vector<NodeId> list_nodes_with_pages() const;
@@ -149,7 +152,6 @@ class ConnectionState {
   void record_forget(uint64_t request_id, const fuse_forget_one& item);
   void record_reply(RequestRecord& request, ByteSpan reply_body);
   void undo_reply(RequestRecord& request);
-  void record_end_of_open(const fuse_in_header& answered_request);
 
   Fields* fields_;
   SharedTable<NodeRecord> nodes_;

@@ -1,0 +1,166 @@
+// Faults between the reply to CREATE and the GETATTR of the same `open`.
+
+#include <sys/inotify.h>
+
+#include "known_bugs/fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+// Creates `path` with mode 0640 and its own inode number as the content. Returns 0 or errno.
+int create_file_exclusively(const Path& path) {
+  // The thread gets a umask of its own.
+  EXPECT_EQ(unshare(CLONE_FS), 0);
+  umask(0027);
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0666));
+  struct stat status{};
+  if (!file || fstat(file.get(), &status) != 0) {
+    return errno;
+  }
+  return try_write(file, std::to_string(status.st_ino));
+}
+
+class PendingCreateTest : public FaultFixture {
+ protected:
+  void start_cluster_with_directory(const std::string& flush_latency) {
+    start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "256M"});
+    fs::create_directory(get_mount(0) / "directory");
+    write_file(get_mount(0) / "directory/first", "");
+    terminate_process("block");
+    start_daemon("block", {"block-server", get_image_path(), "--flush-latency", flush_latency});
+    // Node 0 then has the locks and the inodes for further creates.
+    fs::remove(get_mount(0) / "directory/first");
+    write_file(get_mount(0) / "directory/first", "");
+    fs::remove(get_mount(0) / "directory/first");
+    initial_reply_count_ = query_counter("node-0", "fuse.early_create_replies");
+  }
+
+  BackgroundCall start_create(const std::string& name) {
+    return start_call(std::bind_front(create_file_exclusively, get_mount(0) / "directory" / name));
+  }
+
+  bool wait_for_early_replies(uint64_t count) {
+    return wait_until([&] {
+      return query_counter("node-0", "fuse.early_create_replies") == initial_reply_count_ + count;
+    });
+  }
+
+  // The paused block server has not read the create's record when it is killed.
+  BackgroundCall start_lost_create() {
+    start_cluster_with_directory("0s");
+    pause_process("block");
+    BackgroundCall call = start_create("new");
+    EXPECT_TRUE(wait_for_early_replies(1));
+    kill_processes({"block"});
+    EXPECT_EQ(wait_for_result(call, 100ms), kStillBlocked);
+    return call;
+  }
+
+  void start_block_server() { start_daemon("block", {"block-server", get_image_path()}); }
+
+  void check_created_file() {
+    for (const size_t node : {0, 1}) {
+      const Path path = get_mount(node) / "directory/new";
+      EXPECT_THAT(list_names(path.parent_path()), ElementsAre("new"));
+      EXPECT_EQ(read_file(path), std::to_string(get_status(path).st_ino));
+      EXPECT_EQ(get_status(path).st_mode, S_IFREG | 0640);
+    }
+  }
+
+ private:
+  uint64_t initial_reply_count_ = 0;
+};
+
+TEST_F(PendingCreateTest, CreatesInOneDirectoryWaitTogetherAndStayHidden) {
+  start_cluster_with_directory("0s");
+  const Path directory = get_mount(0) / "directory";
+  const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(events.get(), directory.c_str(), IN_CREATE), 0);
+  pause_process("block");
+  std::vector<BackgroundCall> calls = {start_create("new"), start_create("other")};
+  ASSERT_TRUE(wait_for_early_replies(2));
+  calls.push_back(start_call([=] { return try_open(directory / "new", O_PATH); }));
+  calls.push_back(start_call([=] { return list_names(directory).size() == 2 ? 0 : ENOENT; }));
+  calls.push_back(start_call([=] { return get_status(directory).st_mtime != 0 ? 0 : EINVAL; }));
+  for (const BackgroundCall& call : calls) {
+    EXPECT_EQ(wait_for_result(call, 50ms), kStillBlocked);
+  }
+  std::array<char, kBlockBytes> buffer{};
+  EXPECT_GT(read(events.get(), buffer.data(), buffer.size()), 0);
+  signal_process("block", SIGCONT);
+  for (const BackgroundCall& call : calls) {
+    EXPECT_EQ(wait_for_result(call, 60s), 0);
+  }
+}
+
+TEST_F(PendingCreateTest, CreateThatThePowerLossOfTheArrayLosesRunsAgain) {
+  const BackgroundCall call = start_lost_create();
+  start_block_server();
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(query_counter("node-0", "fuse.repeated_creates"), 1);
+  check_created_file();
+}
+
+TEST_F(PendingCreateTest, LostCreateRunsAgainAfterARestart) {
+  const BackgroundCall call = start_lost_create();
+  crash_node_process("node-0");
+  start_block_server();
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(query_counter("node-0", "fuse.repeated_creates"), 1);
+  check_created_file();
+}
+
+TEST_F(PendingCreateTest, LostCreateGivesEexistIfAnotherNodeHasTakenItsName) {
+  const BackgroundCall call = start_lost_create();
+  pause_process("node-0");
+  start_block_server();
+  ASSERT_EQ(try_open(get_mount(1) / "directory/new", O_WRONLY | O_CREAT | O_EXCL), 0);
+  write_file(get_mount(1) / "directory/new", "winner");
+  signal_process("node-0", SIGCONT);
+  ASSERT_EQ(wait_for_result(call, 60s), EEXIST);
+  EXPECT_EQ(read_file(get_mount(0) / "directory/new"), "winner");
+  // The failed call stays failed.
+  fs::remove(get_mount(1) / "directory/new");
+  crash_node_process("node-0");
+  EXPECT_THAT(list_names(get_mount(0) / "directory"), testing::IsEmpty());
+}
+
+TEST_F(PendingCreateTest, RepeatedCreateThatIsDurableSurvivesARestart) {
+  const BackgroundCall call = start_lost_create();
+  const uint64_t change_count = query_counter("node-0", "fuse.recorded_changes");
+  start_daemon("block", {"block-server", get_image_path(), "--flush-latency=300ms"});
+  ASSERT_TRUE(
+      wait_until([&] { return query_counter("node-0", "fuse.recorded_changes") > change_count; }));
+  crash_node_process("node-0");
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(query_counter("node-0", "fuse.repeated_creates"), 0);
+  check_created_file();
+}
+
+TEST_F(PendingCreateTest, DurableCreateSucceedsOnceAfterAFence) {
+  start_cluster_with_directory("300ms");
+  const BackgroundCall call = start_create("new");
+  ASSERT_TRUE(wait_for_early_replies(1));
+  pause_process("node-0");
+  EXPECT_EQ(try_open(get_mount(1) / "directory/new", O_WRONLY | O_CREAT | O_EXCL), EEXIST);
+  signal_process("node-0", SIGCONT);
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(query_counter("node-0", "fuse.repeated_creates"), 0);
+  check_created_file();
+}
+
+TEST_F(PendingCreateTest, DurableCreateSucceedsOnceAfterARestart) {
+  start_cluster_with_directory("300ms");
+  const BackgroundCall call = start_create("new");
+  ASSERT_TRUE(wait_for_early_replies(1));
+  crash_node_process("node-0");
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(query_counter("node-0", "fuse.repeated_creates"), 0);
+  check_created_file();
+}
+
+}  // namespace
+}  // namespace tandemfs
