@@ -5,6 +5,7 @@
 #include "fs/allocation/context.h"
 #include "fs/allocation/locked_region.h"
 #include "fs/allocation/region_table.h"
+#include "fs/transaction/executor.h"
 
 namespace tandemfs {
 namespace {

@@ -38,6 +38,15 @@ Attributes Inode::get_attributes() const {
           .parent_number = parent_address / kSectorBytes};
 }
 
+void Inode::store_page(Transaction& transaction) const {
+  Bytes image = transaction.take_image_buffer();
+  append_struct(image, PageHeader{.type = kType});
+  append_struct<InodeFields>(image, *this);
+  append_extents(image, items);
+  CHECK(sum_entry_bytes(items) <= kCapacityBytes);
+  transaction.write_image(get_resource(), get_address(), std::move(image));
+}
+
 void remove_link(Transaction& transaction, Inode& inode) {
   inode.change_time_ns = get_wall_time_ns();
   if (--inode.link_count == 0) {

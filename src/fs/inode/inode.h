@@ -1,7 +1,7 @@
 #pragma once
 
 #include "format/inode_pages.h"
-#include "fs/transaction/transaction.h"
+#include "fs/transaction/executor.h"
 
 namespace tandemfs {
 
@@ -18,9 +18,7 @@ struct Inode : InodePage {
 
   // For a directory, omits what is stored in its root page.
   Attributes get_attributes() const;
-  void store_page(Transaction& transaction) const {
-    transaction.write_image(get_resource(), get_address(), encode());
-  }
+  void store_page(Transaction& transaction) const;
 };
 
 // Whether `entries`, of an extent tree node at `depth`, are sorted and lie within the chunks. A

@@ -70,6 +70,25 @@ Status check_writer(Transaction& transaction, LostFileLocks& lost_locks, const W
   return transaction.restart_holding_locks(run_writer_check(lost_locks, writer, check));
 }
 
+template <typename Body>
+struct DataChangeBody {
+  BodyResult<Body> operator()(Transaction& transaction) {
+    transaction.data_change = &change;
+    transaction.report_change_to(caller);
+    TRY(check_writer(transaction, sessions.get_node().lost_file_locks,
+                     make_writer(caller, change.file)));
+    return body(transaction);
+  }
+  Task<Status> finish_operation() const {
+    return change.needs_finishing() ? finish_data_change(sessions, change) : Task<Status>();
+  }
+
+  SessionProvider& sessions;
+  const Credentials& caller;
+  Body body;
+  DataChange change;
+};
+
 // Each operation is one transaction body, which the supervisor runs exactly once.
 class ClusterFileSystem final : public FileSystem {
  public:
@@ -94,14 +113,17 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
                                   std::string_view name) override {
-    return lookup_latency.measure(supervisor_.run_operation([=, &caller](Transaction& transaction) {
-      return look_up_name(transaction, caller, directory, name);
-    }));
+    return supervisor_.run_operation(
+        [=, &caller](Transaction& transaction) {
+          return look_up_name(transaction, caller, directory, name);
+        },
+        {.latency = &lookup_latency});
   }
 
   Task<Result<Attributes>> get_attributes(InodeId inode) override {
-    return get_attributes_latency.measure(supervisor_.run_operation(
-        [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); }));
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); },
+        {.latency = &get_attributes_latency});
   }
 
   Task<Result<Attributes>> get_inode_fields(InodeId id) override {
@@ -125,10 +147,11 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                           AttributeChanges changes) override {
-    return set_attributes_latency.measure(
-        change_data(caller, changes.file, [=, &caller](Transaction& transaction) {
-          return set_inode_attributes(transaction, caller, inode, changes);
-        }));
+    return change_data(caller, changes.file,
+                       [=, &caller](Transaction& transaction) {
+                         return set_inode_attributes(transaction, caller, inode, changes);
+                       },
+                       {.latency = &set_attributes_latency});
   }
 
   Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
@@ -160,21 +183,23 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<Attributes>> create(const Credentials& caller, InodeId directory,
                                   std::string_view name, NewInode inode) override {
-    return create_latency.measure(
-        run_change(caller, [=, &caller, inode = std::move(inode)](Transaction& transaction) {
-          return create_inode(transaction, caller, directory, name, inode, std::nullopt);
-        }));
+    return run_change(caller,
+                      [=, &caller, inode = std::move(inode)](Transaction& transaction) {
+                        return create_inode(transaction, caller, directory, name, inode,
+                                            std::nullopt);
+                      },
+                      {.latency = &create_latency});
   }
 
   Task<Result<Attributes>> begin_create(const Credentials& caller, InodeId directory,
                                         std::string_view name, uint32_t mode,
                                         RecordId& record) override {
-    return create_latency.measure(run_change(
+    return run_change(
         caller,
         [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, std::nullopt);
         },
-        &record));
+        {.latency = &create_latency, .unawaited_record = &record});
   }
 
   Task<Result<bool>> wait_for_record(RecordId record) override {
@@ -184,32 +209,40 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<Attributes>> open_or_create(const Credentials& caller, InodeId directory,
                                           std::string_view name, uint32_t mode,
                                           int open_flags) override {
-    return create_latency.measure(change_data(
+    return change_data(
         caller, {},
         [=, &caller, inode = NewInode{S_IFREG | (mode & 07777)}](Transaction& transaction) {
           return create_inode(transaction, caller, directory, name, inode, open_flags);
-        }));
+        },
+        {.latency = &create_latency});
   }
 
   Task<Result<Attributes>> link(const Credentials& caller, InodeId inode, InodeId directory,
                                 std::string_view name) override {
-    return link_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
-      return link_inode(transaction, caller, inode, directory, name);
-    }));
+    return run_change(caller,
+                      [=, &caller](Transaction& transaction) {
+                        return link_inode(transaction, caller, inode, directory, name);
+                      },
+                      {.latency = &link_latency});
   }
 
   Task<Status> unlink(const Credentials& caller, InodeId directory,
                       std::string_view name) override {
-    return unlink_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
-      return remove_name(transaction, caller, directory, name, false);
-    }));
+    return run_change(caller,
+                      [=, &caller](Transaction& transaction) {
+                        return remove_name(transaction, caller, directory, name, false);
+                      },
+                      {.latency = &unlink_latency});
   }
 
   Task<Status> remove_directory(const Credentials& caller, InodeId directory, std::string_view name,
                                 std::optional<InodeId> expected_inode) override {
-    return unlink_latency.measure(run_change(caller, [=, &caller](Transaction& transaction) {
-      return remove_name(transaction, caller, directory, name, true, expected_inode);
-    }));
+    return run_change(caller,
+                      [=, &caller](Transaction& transaction) {
+                        return remove_name(transaction, caller, directory, name, true,
+                                           expected_inode);
+                      },
+                      {.latency = &unlink_latency});
   }
 
   Task<Result<RenameResult>> rename(const Credentials& caller, InodeId source_directory,
@@ -218,19 +251,22 @@ class ClusterFileSystem final : public FileSystem {
                                     std::optional<InodeId> expected_target) override {
     const RenameRequest request{source_directory, source_name, target_directory,
                                 target_name,      mode,        expected_target};
-    return rename_latency.measure(run_change(caller, [request, &caller](Transaction& transaction) {
-      return rename_entry(transaction, caller, request);
-    }));
+    return run_change(caller,
+                      [request, &caller](Transaction& transaction) {
+                        return rename_entry(transaction, caller, request);
+                      },
+                      {.latency = &rename_latency});
   }
 
   Task<Result<RenameResult>> put(const Credentials& caller, const PutRequest& request,
                                  ByteSpan content) override {
     static_assert(kMaxSinglePutBytes <= kMaxAtomicWriteBytes);
     CHECK(content.size() <= kMaxSinglePutBytes);
-    return put_latency.measure(
-        change_data(caller, {}, [&caller, &request, content](Transaction& transaction) {
-          return put_file(transaction, caller, request, content, std::nullopt);
-        }));
+    return change_data(caller, {},
+                       [&caller, &request, content](Transaction& transaction) {
+                         return put_file(transaction, caller, request, content, std::nullopt);
+                       },
+                       {.latency = &put_latency});
   }
 
   Task<Result<RenameResult>> put_in_parts(const Credentials& caller, const PutRequest& request,
@@ -250,32 +286,17 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<Bytes>> read(InodeId inode, uint64_t offset, uint64_t length) override {
-    return read_latency.measure(supervisor_.run_operation(
-        [=](Transaction& transaction) { return read_inode(transaction, inode, offset, length); }));
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) { return read_inode(transaction, inode, offset, length); },
+        {.latency = &read_latency});
   }
 
   Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
                                   std::optional<uint64_t> offset, ByteSpan data,
                                   OpenFile file) override {
-    WriteResult total{.end_offset = offset.value_or(0)};
-    const uint64_t max_part_bytes =
-        data.size() <= kMaxAtomicWriteBytes ? data.size() : node_.superblock.get_max_write_bytes();
-    while (total.byte_count < data.size()) {
-      const ByteSpan part =
-          data.subspan(total.byte_count, std::min(data.size() - total.byte_count, max_part_bytes));
-      const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
-      const Result<WriteResult> written = co_await write_latency.measure(
-          change_data(caller, file, [&](Transaction& transaction) -> Result<WriteResult> {
-            const WriteResult result = TRY(write_inode(transaction, caller, inode, position, part));
-            transaction.written_byte_count = result.byte_count;
-            return result;
-          }));
-      if (!written) {
-        co_return total.byte_count > 0 ? total : written;
-      }
-      total = {total.byte_count + written->byte_count, written->end_offset};
-    }
-    co_return total;
+    return data.empty() || data.size() > kMaxAtomicWriteBytes
+               ? write_in_parts(caller, inode, offset, data, file)
+               : write_part(caller, inode, offset, data, file);
   }
 
   // A range is allocated before it is zeroed, so that ENOSPC leaves the content and the size.
@@ -320,8 +341,9 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> sync(InodeId inode) override {
-    return sync_latency.measure(supervisor_.run_operation(
-        [=](Transaction& transaction) { return sync_inode(transaction, inode); }));
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) { return sync_inode(transaction, inode); },
+        {.latency = &sync_latency});
   }
 
   FileLocks& get_file_locks() override { return file_locks_; }
@@ -403,33 +425,57 @@ class ClusterFileSystem final : public FileSystem {
   // Runs an operation that changes no file data.
   template <typename Body>
   Task<BodyResult<Body>> run_change(const Credentials& caller, Body body,
-                                    RecordId* unawaited_record = nullptr) {
+                                    OperationOptions options = {}) {
+    options.kind = options.unawaited_record != nullptr ? OperationKind::kUnawaitedChange
+                                                       : OperationKind::kChange;
     return supervisor_.run_operation(
         [this, &caller, body = std::move(body)](Transaction& transaction) -> BodyResult<Body> {
           transaction.report_change_to(caller);
           TRY(check_writer(transaction, node_.lost_file_locks, make_writer(caller)));
           return body(transaction);
         },
-        OperationKind::kChange, unawaited_record);
+        options);
   }
 
   // Runs an operation that may change what kernels cache of an inode.
   template <typename Body>
-  Task<BodyResult<Body>> change_data(const Credentials& caller, OpenFile file, Body body) {
-    const Writer writer = make_writer(caller, file);
-    DataChange change{writer.file};
-    auto result = co_await supervisor_.run_operation(
-        [&](Transaction& transaction) -> BodyResult<Body> {
-          transaction.data_change = &change;
-          transaction.report_change_to(caller);
-          TRY(check_writer(transaction, node_.lost_file_locks, writer));
-          return body(transaction);
-        },
-        OperationKind::kChange);
-    if (result && change.needs_finishing()) {
-      CO_TRY(co_await finish_data_change(supervisor_, change));
+  Task<BodyResult<Body>> change_data(const Credentials& caller, OpenFile file, Body body,
+                                     OperationOptions options = {}) {
+    options.kind = OperationKind::kChange;
+    return supervisor_.emplace_operation(
+        [&] { return DataChangeBody<Body>{supervisor_, caller, std::move(body), {file}}; },
+        options);
+  }
+
+  Task<Result<WriteResult>> write_part(const Credentials& caller, InodeId inode,
+                                       std::optional<uint64_t> offset, ByteSpan data,
+                                       OpenFile file) {
+    return change_data(caller, file,
+                       [=, &caller](Transaction& transaction) {
+                         Result<WriteResult> result =
+                             write_inode(transaction, caller, inode, offset, data);
+                         transaction.written_byte_count = result ? result->byte_count : 0;
+                         return result;
+                       },
+                       {.latency = &write_latency});
+  }
+
+  Task<Result<WriteResult>> write_in_parts(const Credentials& caller, InodeId inode,
+                                           std::optional<uint64_t> offset, ByteSpan data,
+                                           OpenFile file) {
+    WriteResult total{.end_offset = offset.value_or(0)};
+    const uint64_t max_part_bytes = node_.superblock.get_max_write_bytes();
+    while (total.byte_count < data.size()) {
+      const ByteSpan part =
+          data.subspan(total.byte_count, std::min(data.size() - total.byte_count, max_part_bytes));
+      const auto position = offset ? std::optional(total.end_offset) : std::nullopt;
+      const Result<WriteResult> written = co_await write_part(caller, inode, position, part, file);
+      if (!written) {
+        co_return total.byte_count > 0 ? total : written;
+      }
+      total = {total.byte_count + written->byte_count, written->end_offset};
     }
-    co_return result;
+    co_return total;
   }
 
   SessionSupervisor supervisor_;

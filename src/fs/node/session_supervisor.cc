@@ -162,6 +162,7 @@ void SessionSupervisor::end_session() {
   ready_session_ = nullptr;
   if (session_) {
     session_->close();
+    interrupt_calls();
     if (session_->journal) {
       node_.has_rejoined = true;
       previous_tail_ = session_->journal->copy_tail();

@@ -150,12 +150,16 @@ std::vector<Run> Ledger::begin_drain() {
   return draining_;
 }
 
-Bytes Ledger::encode_reservation() const {
-  ReservationPage page{{orphans.get_slot_page_count()}, claimed_};
-  for (const auto& runs : available_.values) {
-    page.items.insert(page.items.end(), runs.begin(), runs.end());
-  }
-  return page.encode();
+Bytes Ledger::encode_reservation(Bytes image) const {
+  CHECK(has_reservation_capacity(0));
+  append_struct(image, PageHeader{.type = ReservationPage::kType});
+  append_struct(image, ReservationPage::Fields{orphans.get_slot_page_count()});
+  const auto append_runs = [&](std::span<const Run> runs) {
+    append_bytes(image, {reinterpret_cast<const uint8_t*>(runs.data()), runs.size_bytes()});
+  };
+  append_runs(claimed_);
+  std::ranges::for_each(available_.values, append_runs);
+  return image;
 }
 
 Bytes Ledger::encode_free_queue() const {
@@ -176,7 +180,7 @@ void Ledger::abandon_staged_orphan(InodeId id) {
 }
 
 void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
-                           const PageWriter& write_page) {
+                           const PageWriter& write_page, Bytes image_buffer) {
   const size_t orphan_page_count = orphans.get_slot_page_count();
   if (changes.added_overflow_address) {
     orphans.add_overflow_page(*changes.added_overflow_address, write_page);
@@ -205,7 +209,8 @@ void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& chan
   }
   if (has_used_claim || !changes.reserved.empty() ||
       orphans.get_slot_page_count() != orphan_page_count) {
-    write_page(superblock_.get_reservation_address(slot_), encode_reservation());
+    write_page(superblock_.get_reservation_address(slot_),
+               encode_reservation(std::move(image_buffer)));
   }
 
   for (const Run& run : changes.freed) {

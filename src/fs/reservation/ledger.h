@@ -120,9 +120,10 @@ class Ledger {
   // Ignores an inode that is not staged.
   void abandon_staged_orphan(InodeId id);
 
-  // Applies a transaction, which has checked the capacities, and emits the changed pages.
+  // Applies a transaction, which has checked the capacities, and emits the changed pages. An empty
+  // `image_buffer` with some capacity saves an allocation.
   void apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
-                     const PageWriter& write_page);
+                     const PageWriter& write_page, Bytes image_buffer = {});
 
   OrphanTable orphans;
   std::function<void(size_t page_index, Orphan)> on_orphan_added;
@@ -143,7 +144,7 @@ class Ledger {
 
  private:
   size_t count_reservation_runs() const;
-  Bytes encode_reservation() const;
+  Bytes encode_reservation(Bytes image) const;
   Bytes encode_free_queue() const;
 
   const Superblock& superblock_;

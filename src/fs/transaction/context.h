@@ -32,6 +32,8 @@ struct TransactionContext : BufferContext {
   // Returns only if no lock of this session had been reassigned when the call started. Without a
   // trusted lease it pings: a reassignment follows a fence or a restart of the block server.
   Task<> confirm_admission() const;
+  // If so, confirm_admission would return at once.
+  bool is_lease_trusted() const { return get_time() < node.membership->get_trusted_lease_end(); }
 
   // A holder of `resource` has dismissed this node from its queue; see Transaction::allow_retry.
   virtual void handle_lock_retry(ResourceId resource) = 0;

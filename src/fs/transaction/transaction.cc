@@ -6,6 +6,7 @@
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
+#include "base/small_vector.h"
 #include "fs/buffer/block_io.h"
 #include "journal/batch_io.h"
 
@@ -26,6 +27,8 @@ Counter orphan_table_wait_count("fs.waits_for_orphan_table");
 // Limit on the pages cached under one lock besides its value block.
 constexpr size_t kMaxCachedPageCount = 32;
 constexpr size_t kMaxConcurrentReadCount = 64;
+// A rename changes three pages, and a creation in a small directory as well.
+constexpr size_t kMaxSpareImageCount = 4;
 
 // The entries of an orphan table that cannot grow which open files may not take. The removal of
 // closed files can then still free space.
@@ -104,10 +107,8 @@ tl::unexpected<Error> report_corrupt_page(uint64_t address) {
 
 bool is_corruption(const Error& error) { return error.message.starts_with(kCorruptionMessage); }
 
-Transaction::Transaction(TransactionContext& session, Completion& completion, Ledger* ledger)
-    : session_(session),
-      completion_(completion),
-      ledger_(ledger != nullptr ? ledger : session.ledger.get()) {}
+Transaction::Transaction(TransactionContext& session, Ledger* ledger)
+    : session_(session), ledger_(ledger != nullptr ? ledger : session.ledger.get()) {}
 
 Transaction::~Transaction() {
   if (!claims_.empty()) {
@@ -202,7 +203,7 @@ void Transaction::clear_locked_state() {
   absorbed_bucket_ = 0;
 }
 
-Task<> Transaction::wait_unless_absorbed(AbsorbableRequest request) {
+Task<Status> Transaction::wait_unless_absorbed(AbsorbableRequest request) {
   TaskScope wait_scope;
   TaskScope watchers;
   for (const HeldLock& held : locks_) {
@@ -222,6 +223,7 @@ Task<> Transaction::wait_unless_absorbed(AbsorbableRequest request) {
     absorbed_rename_count.add();
     absorbed_bucket_ = request.bucket;
   }
+  co_return {};
 }
 
 bool Transaction::is_retryable(const HeldLock& held) const {
@@ -232,7 +234,9 @@ bool Transaction::is_retryable(const HeldLock& held) const {
 // The lower locks stay held. A rename onto a contended name would otherwise lose its turn at the
 // bucket whenever the replaced inode is out of order.
 std::span<Transaction::HeldLock> Transaction::begin_lock_waits() {
-  has_missing_lock_ = false;
+  if (!std::exchange(has_missing_lock_, false)) {
+    return {};
+  }
   std::ranges::sort(locks_, {}, &HeldLock::resource);
   const std::span<HeldLock> all_locks(locks_.data(), locks_.size());
   const std::span<HeldLock> awaited(std::ranges::find_if_not(all_locks, &HeldLock::is_held),
@@ -249,6 +253,22 @@ std::span<Transaction::HeldLock> Transaction::begin_lock_waits() {
     clear_locked_state();
   }
   return awaited;
+}
+
+LockRequest Transaction::request_lock(const HeldLock& held) {
+  return session_.locks->request_lock(held.resource, held.mode,
+                                      is_retryable(held) ? kRetryKey : std::string_view());
+}
+
+bool Transaction::accept_guard(HeldLock& held, LockGuard guard) {
+  if (guard) {
+    held.guard = std::move(guard);
+    return true;
+  }
+  retry_count.add();
+  session_.handle_lock_retry(held.resource);
+  release_locks();
+  return false;
 }
 
 void Transaction::depend_on_name_only(NameKey name) {
@@ -329,6 +349,16 @@ Task<Status> Transaction::read_from_disk(PageRequest request) {
 
 ByteSpan Transaction::record_version(ByteSpan image) {
   session_.highest_version = std::max(session_.highest_version, get_page_header(image).version);
+  return image;
+}
+
+Bytes Transaction::take_image_buffer() {
+  if (spare_images_.empty()) {
+    return {};
+  }
+  Bytes image = std::move(spare_images_.back());
+  spare_images_.pop_back();
+  image.clear();
   return image;
 }
 
@@ -432,14 +462,14 @@ Task<Status> Transaction::run_preparations() {
 }
 
 bool Transaction::is_ready_to_finish() {
-  return (pages_.empty() || has_journal_capacity_) && !session_.is_unmounting &&
-         session_.node.membership->has_lease();
+  return (pages_.empty() || has_journal_capacity_ || session_.journal->has_capacity()) &&
+         !session_.is_unmounting && session_.node.membership->has_lease();
 }
 
 Task<> Transaction::wait_until_ready_to_finish() {
   if (session_.is_unmounting) {
     co_await sleep_until(Instant::max());
-  } else if (!pages_.empty() && !has_journal_capacity_) {
+  } else if (!pages_.empty() && !has_journal_capacity_ && !session_.journal->has_capacity()) {
     co_await session_.journal->wait_for_capacity();
     has_journal_capacity_ = true;
   } else {
@@ -464,52 +494,51 @@ bool Transaction::check_ledger_capacity() {
   return !precondition_;
 }
 
-bool Transaction::commit_or_abort(bool succeeded) {
-  if (succeeded) {
-    CHECK(!has_missing_lock_ && page_requests_.empty() && !task_ && !absorbable_request_);
-    if (!std::ranges::all_of(commit_conditions_, [](const auto& holds) { return holds(); })) {
-      failed_condition_count.add();
+bool Transaction::try_commit(Completion& completion) {
+  CHECK(!has_missing_lock_ && page_requests_.empty() && !task_ && !absorbable_request_);
+  if (!std::ranges::all_of(commit_conditions_, [](const auto& holds) { return holds(); })) {
+    failed_condition_count.add();
+    return false;
+  }
+  if (!(pages_.empty() && ledger_changes.empty()) && !session_.journal->has_backing()) {
+    precondition_ = [this] { return session_.journal->allocate_backing(); };
+    return false;
+  }
+  if (ledger_ != nullptr && !(claims_.empty() && ledger_changes.empty())) {
+    if (!check_ledger_capacity()) {
       return false;
     }
-    if (!session_.journal->has_backing() && !(pages_.empty() && ledger_changes.empty())) {
-      precondition_ = [this] { return session_.journal->allocate_backing(); };
-      return false;
-    }
-    if (ledger_ != nullptr) {
-      if (!check_ledger_capacity()) {
-        return false;
-      }
-      ledger_->apply_changes(claims_, ledger_changes, [this](uint64_t address, Bytes image) {
-        pages_.push_back({ledger_->get_resource(), address, std::move(image)});
-      });
-    }
-    if (!pages_.empty()) {
-      append_to_journal();
-    }
-    if (is_durability_required_) {
-      depend_on_record(session_.journal->get_appended_sequence());
-    }
-    if (referenced_inode_) {
-      completion_.reference.emplace(session_.node.references, *referenced_inode_);
-    }
-    for (const HeldLock& held : locks_) {
-      if (held.returns_after_commit &&
-          !session_.node.options.optimizations.disables_prompt_return) {
-        return_lock(held);
-      }
-    }
-    for (const auto& action : commit_actions_) {
-      action();
+    ledger_->apply_changes(
+        claims_, ledger_changes,
+        [this](uint64_t address, Bytes image) {
+          pages_.push_back({ledger_->get_resource(), address, std::move(image)});
+        },
+        claims_.empty() ? Bytes() : take_image_buffer());
+  }
+  if (!pages_.empty()) {
+    append_to_journal();
+    completion.has_appended = true;
+  }
+  if (is_durability_required_) {
+    depend_on_record(session_.journal->get_appended_sequence());
+  }
+  if (referenced_inode_) {
+    completion.reference.emplace(session_.node.references, *referenced_inode_);
+  }
+  for (const HeldLock& held : locks_) {
+    if (held.returns_after_commit && !session_.node.options.optimizations.disables_prompt_return) {
+      return_lock(held);
     }
   }
-  record_dependency();
-  locks_.clear();
+  for (const auto& action : commit_actions_) {
+    action();
+  }
   return true;
 }
 
-void Transaction::record_dependency() {
-  completion_.durable_sequence =
-      dependency_ > session_.journal->get_durable_sequence() ? dependency_ : 0;
+uint64_t Transaction::get_undurable_dependency() const {
+  return dependency_ != 0 && dependency_ > session_.journal->get_durable_sequence() ? dependency_
+                                                                                    : 0;
 }
 
 void Transaction::return_lock(const HeldLock& held) {
@@ -525,11 +554,10 @@ void Transaction::append_to_journal() {
   commit_count.add();
   Journal& journal = *session_.journal;
   const uint64_t version = ++session_.highest_version;
-  std::vector<PageUpdate> updates;
-  updates.reserve(pages_.size());
+  SmallVector<PageUpdate, 6> updates;
   for (BufferedPage& page : pages_) {
     seal_page(page.image, page.address, version, session_.superblock.volume_id);
-    updates.push_back({page.owner, share_bytes(std::move(page.image))});
+    updates.push_back({page.owner, share_bytes(page.image)});
     if (const HeldLock* held = find_lock(page.owner)) {
       LockCache& cache = held->guard.get_cache();
       cache.is_modified = true;
@@ -543,12 +571,12 @@ void Transaction::append_to_journal() {
     }
     cache_image(page.owner, page.address, updates.back().image);
   }
-  const uint64_t sequence = journal.append(std::move(updates), std::move(data_));
+  const uint64_t sequence = journal.append(updates, data_);
   if (reported_caller_ != nullptr && reported_caller_->on_change_journaled) {
     reported_caller_->on_change_journaled(
         {journal.get_id(), sequence, referenced_inode_.value_or(InodeId()), written_byte_count});
   }
-  completion_.has_appended = true;
+
   if (has_caller) {
     session_.last_call_sequence = sequence;
   }
@@ -574,9 +602,16 @@ void Transaction::hide_until_durable(uint64_t sequence) {
 }
 
 void Transaction::discard_changes() {
+  for (BufferedPage& page : pages_) {
+    if (spare_images_.size() < kMaxSpareImageCount) {
+      spare_images_.push_back(std::move(page.image));
+    }
+  }
   pages_.clear();
   data_.clear();
-  ledger_changes = {};
+  if (!ledger_changes.empty()) {
+    ledger_changes = {};
+  }
   for (Claim& claim : claims_) {
     claim.used_unit_count = 0;
   }
@@ -589,40 +624,44 @@ void Transaction::discard_changes() {
   has_journal_capacity_ = false;
 }
 
-Task<Status> Transaction::restart() {
+Task<Status> Transaction::begin_restart() {
   discard_changes();
-  Task<Status> task = std::exchange(task_, {});
-  std::optional<AbsorbableRequest> absorbable_request = std::exchange(absorbable_request_, {});
-  std::function<Task<Status>()> precondition = std::exchange(precondition_, nullptr);
-  if (precondition) {
+  if (precondition_) {
     // The precondition may change which pages the body needs, so the lock set starts afresh.
     restart_count.add();
+    task_ = {};
     release_locks();
-    task = precondition();
-  } else if (absorbable_request && !has_missing_lock_) {
-    co_await wait_unless_absorbed(std::move(*absorbable_request));
-  } else if (!page_requests_.empty()) {
-    task = read_requested_pages();
+    return precondition_();
   }
-  Status status;
   if (has_missing_lock_) {
-    for (HeldLock& held : begin_lock_waits()) {
-      held.guard = co_await (
-          is_retryable(held) ? session_.locks->acquire_unless_overwritten(held.resource, kRetryKey)
-                             : session_.locks->acquire(held.resource, held.mode));
-      if (!held.guard) {
-        retry_count.add();
-        session_.handle_lock_retry(held.resource);
-        release_locks();
-        break;
-      }
-    }
-  } else if (task) {
-    status = co_await task;
+    return {};
   }
+  if (absorbable_request_) {
+    return wait_unless_absorbed(std::move(*absorbable_request_));
+  }
+  return page_requests_.empty() ? std::move(task_) : read_requested_pages();
+}
+
+void Transaction::end_restart() {
+  precondition_ = nullptr;
+  task_ = {};
+  absorbable_request_.reset();
   page_requests_.clear();
   retryable_resources_.clear();
-  co_return status;
+}
+
+void Transaction::reset() {
+  end_restart();
+  release_locks();
+  discard_changes();
+  if (!claims_.empty()) {
+    ledger_->release_claims(claims_);
+  }
+  static_cast<TransactionAnnotations&>(*this) = {};
+  reported_caller_ = nullptr;
+  has_short_claim_ = {};
+  sole_name_.reset();
+  dependency_ = 0;
 }
 
 }  // namespace tandemfs

@@ -15,12 +15,13 @@
 #include <forward_list>
 
 #include "fs/transaction/context.h"
+#include "fs/transaction/inline_function.h"
 
 namespace tandemfs {
 
 struct DataChange;
 
-// An Error code that never leaves Transaction::run.
+// An Error code that never leaves a transaction.
 inline constexpr int kRestart = -1;
 // An Error code of Transaction::acquire_lock; see rename_absorption.h.
 inline constexpr int kAbsorbed = -2;
@@ -37,10 +38,19 @@ bool is_corruption(const Error& error);
 
 // What must still happen after a transaction before its result may be given to a caller.
 struct Completion {
+  bool is_finished = false;         // The transaction has committed or aborted.
+  bool has_appended = false;        // It has appended to the journal.
+  bool needs_confirmation = false;  // See TransactionContext::confirm_admission.
   // The journal record that must yet be durable, or 0. The result is valid only if it takes effect.
   uint64_t durable_sequence = 0;
-  bool has_appended = false;  // Whether the transaction has appended to the journal.
+  uint64_t unawaited_sequence = 0;  // Replaces that for an OperationKind::kUnawaitedChange.
   std::optional<ReferenceTable::Hold> reference;
+
+  void reset() {
+    is_finished = has_appended = needs_confirmation = false;
+    durable_sequence = unawaited_sequence = 0;
+    reference.reset();
+  }
 };
 
 // A name in a bucket, whose overwrite by another node ends the wait for that bucket with kAbsorbed.
@@ -53,50 +63,27 @@ class AbsorbableName {
   ~AbsorbableName() = default;
 };
 
-class Transaction;
-
-template <typename Body>
-using BodyResult = std::invoke_result_t<Body&, Transaction&>;
-
 // Distinguishes the objects of one type in Transaction::get_state.
 using StateKey = std::array<uint64_t, 3>;
 
-class Transaction {
+// What the layers above record in a transaction. Restarts keep it.
+struct TransactionAnnotations {
+  uint64_t written_byte_count = 0;                  // For JournaledChange::byte_count.
+  DataChange* data_change = nullptr;                // Set if a caller changes file data.
+  const AbsorbableName* absorbable_name = nullptr;  // Set while its bucket is being locked.
+  ResourceId root_upgrade_resource = 0;             // The last one that Directory has asked for.
+  bool counts_subdirectories = false;               // Set by record_directory_change.
+  bool has_recorded_access = false;                 // For Prefetcher::record_access.
+  // A call of the filesystem returns its result. That call is answered, and local callers see the
+  // change, only once it is durable.
+  bool has_caller = false;
+};
+
+// The interface of a body. TransactionExecutor runs and commits it.
+class Transaction : public TransactionAnnotations {
  public:
-  // Uses the session's own ledger unless `ledger` is given.
-  Transaction(TransactionContext& session, Completion& completion, Ledger* ledger = nullptr);
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
-  ~Transaction();
-
-  // Runs `body(*this)` until it needs no restart, commits if it succeeded, and releases the locks.
-  // The result was valid at a moment when the node had its lease.
-  template <typename Body>
-  Task<BodyResult<Body>> run(Body& body) {
-    for (;;) {
-      BodyResult<Body> result = body(*this);
-      if (result && !preparations_.empty()) {
-        if (Status status = co_await run_preparations(); !status) {
-          result = tl::unexpected(std::move(status.error()));
-        }
-      }
-      if (!is_restart(result)) {
-        while (!is_ready_to_finish()) {
-          co_await wait_until_ready_to_finish();
-        }
-        if (commit_or_abort(result.has_value())) {
-          co_return result;
-        }
-      }
-      if (Status status = co_await restart(); !status && !is_restart(status)) {
-        while (!is_ready_to_finish()) {
-          co_await wait_until_ready_to_finish();
-        }
-        commit_or_abort(/*succeeded=*/false);
-        co_return tl::unexpected(std::move(status.error()));
-      }
-    }
-  }
 
   // Each layer passes its own context type.
   template <typename Context = TransactionContext>
@@ -166,6 +153,8 @@ class Transaction {
     return std::move(*page);
   }
 
+  // Returns an empty vector for the argument of write_image, usually with enough capacity.
+  Bytes take_image_buffer();
   // Requires `owner` in kExclusive, and that the page has been read unless it is newly allocated.
   void write_image(ResourceId owner, uint64_t address, Bytes image);
   void write_data(DataUpdate update) { data_.push_back(std::move(update)); }
@@ -205,30 +194,19 @@ class Transaction {
     find_lock(resource)->may_defer_return = may_defer;
   }
   // The body runs again unless `condition` holds at the moment of the commit.
-  void require_at_commit(std::function<bool()> condition) {
-    commit_conditions_.push_back(std::move(condition));
-  }
+  void require_at_commit(auto condition) { commit_conditions_.emplace_back(std::move(condition)); }
   // Runs `task` after the body has succeeded and before the commit, which its failure prevents. The
   // tasks run in order, with the locks held, and must not refer to the body's variables.
   void run_before_commit(Task<Status> task) { preparations_.push_back(std::move(task)); }
   void run_before_commit(Task<> task);
   // Runs `action` after a successful commit, with the locks still held.
-  void run_after_commit(std::function<void()> action) {
-    commit_actions_.push_back(std::move(action));
-  }
+  void run_after_commit(auto action) { commit_actions_.emplace_back(std::move(action)); }
 
   LedgerChanges ledger_changes;
-  uint64_t written_byte_count = 0;                  // For JournaledChange::byte_count.
-  DataChange* data_change = nullptr;                // Set if a caller changes file data.
-  const AbsorbableName* absorbable_name = nullptr;  // Set while its bucket is being locked.
-  ResourceId root_upgrade_resource = 0;             // The last one that Directory has asked for.
-  bool counts_subdirectories = false;  // Set by record_directory_change, and kept by restarts.
-  bool has_recorded_access = false;    // For Prefetcher::record_access, and kept by restarts.
-  // A call of the filesystem returns its result. That call is answered, and local callers see the
-  // change, only once it is durable.
-  bool has_caller = false;
 
  private:
+  friend class TransactionExecutor;
+
   struct HeldLock {
     ResourceId resource = 0;
     LockMode mode = LockMode::kNone;
@@ -259,15 +237,26 @@ class Transaction {
     co_return {};
   }
 
+  Transaction(TransactionContext& session, Ledger* ledger);
+  ~Transaction();
+
   HeldLock* find_lock(ResourceId resource);
   tl::unexpected<Error> add_missing_lock(ResourceId resource, LockMode mode);
   void release_locks();
   // Forgets what is valid only while the transaction keeps all its locks.
   void clear_locked_state();
-  Task<> wait_unless_absorbed(AbsorbableRequest request);
+  Task<Status> wait_unless_absorbed(AbsorbableRequest request);
   bool is_retryable(const HeldLock& held) const;
+
+  // The steps of a restart, in order. The first returns the task to await, if any.
+  Task<Status> begin_restart();
   // Releases the locks from the lowest missing one on, and returns them in order.
   std::span<HeldLock> begin_lock_waits();
+  LockRequest request_lock(const HeldLock& held);
+  // Returns false, having released all locks, if the request has been dismissed.
+  bool accept_guard(HeldLock& held, LockGuard guard);
+  void end_restart();
+
   Task<Status> read_requested_pages();
   Task<Status> read_from_disk(PageRequest request);
   ByteSpan record_version(ByteSpan image);
@@ -280,16 +269,18 @@ class Transaction {
   bool is_ready_to_finish();
   Task<> wait_until_ready_to_finish();
   // Returns false if the transaction must restart instead.
-  bool commit_or_abort(bool succeeded);
-  void record_dependency();
+  bool try_commit(Completion& completion);
+  // Returns the value of Completion::durable_sequence.
+  uint64_t get_undurable_dependency() const;
   void return_lock(const HeldLock& held);
   void append_to_journal();
   void hide_until_durable(uint64_t sequence);
   void discard_changes();
-  Task<Status> restart();
+  // Releases everything, and prepares for another transaction.
+  void reset();
 
   TransactionContext& session_;
-  Completion& completion_;
+
   Ledger* ledger_;
   const Credentials* reported_caller_ = nullptr;
   boost::container::small_vector<HeldLock, 8> locks_;
@@ -307,12 +298,13 @@ class Transaction {
   ResourceId absorbed_bucket_ = 0;
   std::vector<BufferedPage> pages_;
   std::vector<DataUpdate> data_;
+  std::vector<Bytes> spare_images_;
   // Claims survive restarts, so that waiting for space makes progress.
   std::vector<Claim> claims_;
   PerKind<bool> has_short_claim_;
   std::function<Task<Status>()> precondition_;
-  boost::container::small_vector<std::function<bool()>, 2> commit_conditions_;
-  std::vector<std::function<void()>> commit_actions_;
+  std::vector<InlineFunction<bool>> commit_conditions_;
+  std::vector<InlineFunction<void>> commit_actions_;
   std::optional<InodeId> referenced_inode_;
   boost::container::small_vector<NameKey, 2> changed_names_;
   std::optional<NameKey> sole_name_;
@@ -320,18 +312,5 @@ class Transaction {
   bool is_durability_required_ = false;
   bool has_journal_capacity_ = false;
 };
-
-// Runs a transaction that no caller of the filesystem is waiting to be answered for exactly once:
-// it is simply cancelled with the session.
-template <typename Body>
-Task<BodyResult<Body>> run_transaction(TransactionContext& session, Body body,
-                                       Ledger* ledger = nullptr) {
-  Completion completion;
-  auto result = co_await Transaction(session, completion, ledger).run(body);
-  if (completion.durable_sequence != 0) {
-    co_await session.journal->wait_until_durable(completion.durable_sequence);
-  }
-  co_return result;
-}
 
 }  // namespace tandemfs
