@@ -17,6 +17,11 @@
 
 Users own the directories of both trees, and the import runs as root. So every entry is opened with `O_PATH | O_NOFOLLOW`, and used only through that descriptor.
 
+## Counts
+
+`bench/import` with 40,000 messages of 15 kB on average in 200 Maildirs, on one node of an overloaded machine: 5,961 files a second, 2.7 s for a repeated run, and 7.3 s for the verification.
+With 400 Maildirs, a file took 1.17 commits, 0.31 durable writes and 148 µs of CPU time in all daemons. The node's one thread has no hot spot above 15%, which is copying of bodies.
+
 ## Wrong guesses
 
 Two `thread_local` arrays of 64 KiB for extended attributes made every server fail with "cannot serve metrics". Thread-local storage is part of each thread's stack, and the metrics

@@ -67,3 +67,17 @@ A put that waits for a contended name is absorbed like a rename, and then writes
 
 `PutTest` and `LibraryTest`; a fifth of the simulator's deliveries, a third of those staged; a fifth of the history checker's; `batch_fuzzer`.
 The planted bug `kKeepStagedOrphan` failed 9 of 16 seeds.
+
+## Counts
+
+For each put of 4 KiB into one shared directory, with 2% racing, 8 threads on each of 16 nodes and a flush of 1 ms. The machine was overloaded, so the rates are no result.
+
+| | Put | Delivery by system calls (`CountBudgetTest`, at the start of this work) |
+| --- | --- | --- |
+| FUSE requests | 1.00 | 22 |
+| Commits | 1.05 | 3 |
+| Sends in all processes | 3.5 | |
+| CPU µs: all daemons; caller | 150; 35, and 25 without the read of the umask | |
+| Deliveries a second, all verified | 36,000 to 40,000 | |
+
+The block server wrote 21 kB to its disk for each put, which at 120,000 a second would be 2.5 GB/s.
