@@ -9,7 +9,7 @@
 
 #include "cluster/cached_paths.h"
 #include "cluster/cpu_occupation.h"
-#include "cluster/hidden_callers.h"
+#include "cluster/kernel_directory_lock.h"
 
 namespace tandemfs {
 namespace {
@@ -117,6 +117,48 @@ TEST_P(DirectoryCacheTest, RenameOfACachedSourceSeesNoTargetThatAppearedAfterIts
   signal_process("node-0", SIGCONT);
   EXPECT_EQ(removal.get(), 0);
   EXPECT_EQ(result.get(), ENOENT);
+}
+
+// The thread's latest lookup of the source's name has found another directory.
+TEST_P(DirectoryCacheTest, DescriptorFollowsTheRenameOfACachedSource) {
+  create_directories(local / "parent/source");
+  create_directories(local / "parent/other");
+  const FileDescriptor parent = open_file(local / "parent", O_PATH);
+  const FileDescriptor renamed = open_file(local / "parent/other", O_PATH);
+  const FileDescriptor former_source = open_file(local / "parent/source", O_PATH);
+  run_in_parallel(1, [&](size_t) {
+    ASSERT_EQ(try_rename(remote / "parent/source", remote / "parent/other", RENAME_EXCHANGE), 0);
+    cache_local_directory("parent/source");
+  });
+  ASSERT_EQ(get_errno(renameat(parent.get(), "source", parent.get(), "target")), 0);
+  EXPECT_EQ(get_status(local / "parent/target").st_ino, get_status(renamed).st_ino);
+  EXPECT_EQ(get_path(renamed), local / "parent/target");
+}
+
+// The timeout of an entry then outlasts the node's locks.
+class ShortLeaseDirectoryCacheTest : public DirectoryCacheTest {
+ protected:
+  void SetUp() override {
+    write_file(get_config_path(), "lease = '1s'\n");
+    DirectoryCacheTest::SetUp();
+  }
+};
+
+TEST_P(ShortLeaseDirectoryCacheTest, FirstWalkAfterARejoinOrRestartUsesNoOldEntry) {
+  for (const bool is_restart : {false, true}) {
+    const Path name = is_restart ? "restart" : "rejoin";
+    create_directories(local / name);
+    cache_local_directory(name);
+    pause_process("node-0");
+    EXPECT_EQ(get_errno(rmdir((remote / name).c_str())), 0);
+    auto result = std::async(std::launch::async, [&] { return try_open(local / name, O_PATH); });
+    if (is_restart) {
+      crash_node_process("node-0");
+    } else {
+      signal_process("node-0", SIGCONT);
+    }
+    EXPECT_EQ(result.get(), ENOENT) << name;
+  }
 }
 
 // Each variable is a property of its own directory below "top". A call must show a version that is
@@ -255,6 +297,8 @@ TEST_P(DirectoryCacheTest, HistoryWithMovesStarvedCallersPausesAndRestartsIsLine
 
 INSTANTIATE_TEST_SUITE_P(, DirectoryCacheTest, testing::Values("stoppable", "continuous"),
                          [](const auto& mode) { return mode.param; });
+INSTANTIATE_TEST_SUITE_P(, ShortLeaseDirectoryCacheTest, testing::Values("stoppable", "continuous"),
+                         [](const auto& mode) { return mode.param; });
 
 class AttributeCacheTest : public ClusterTest {
  protected:
@@ -283,6 +327,22 @@ TEST_F(AttributeCacheTest, AnotherUsersWalkNeedsNoRequestForAnAcl) {
       return is_cached(Path("directory/."), parent.get());
     }));
   });
+}
+
+// A stat that is preempted after its test of the timeout reads the same fields as this call.
+TEST_F(AttributeCacheTest, LookupKeepsTheCachedFieldsInTheKernelsInode) {
+  create_directories(local / "child");
+  const FileDescriptor directory = open_file(local, O_PATH);
+  cache_directory(local / ".");
+  const struct stat expected = get_status(directory);
+  ASSERT_EQ(get_errno(mkdir(local.c_str(), 0755)), EEXIST);
+  struct statx actual{};
+  ASSERT_EQ(
+      statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &actual),
+      0);
+  EXPECT_EQ(actual.stx_nlink, 3);
+  EXPECT_EQ(actual.stx_size, expected.st_size);
+  EXPECT_EQ(actual.stx_mtime.tv_nsec, expected.st_mtim.tv_nsec);
 }
 
 // The kernel's ACLs have no timeout.

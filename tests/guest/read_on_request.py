@@ -7,6 +7,7 @@ Runs in the guest of GuestNode. Mounts a node, and makes the calls in READS for 
 import json
 import mmap
 import os
+import resource
 import subprocess
 import sys
 import time
@@ -49,6 +50,17 @@ def mount_node(command):
         time.sleep(0.1)
 
 
+def wait_until_entries_are_cached():
+    """The thread sleeps in each request: four for an open, and at most two with cached entries."""
+    open_count = 20
+    while True:
+        initial_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+        for _ in range(open_count):
+            can_open(MOUNT_POINT / "directory/moved")
+        if resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - initial_count < 2.5 * open_count:
+            return
+
+
 def keep_directory_cached():
     while True:
         (MOUNT_POINT / "directory").stat()
@@ -63,6 +75,7 @@ def read_mapping(mapping):
 
 
 def serve_requests(port):
+    wait_until_entries_are_cached()
     Thread(target=keep_directory_cached, daemon=True).start()
     descriptor = os.open(MOUNT_POINT / "overwritten", os.O_RDONLY)
     if "user.is_mapped" in os.listxattr(descriptor):
