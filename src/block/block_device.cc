@@ -13,9 +13,11 @@ struct ExpandedWrite {
 std::vector<ExpandedWrite> expand_batch(const WriteBatch& batch) {
   std::vector<ExpandedWrite> writes;
   for (const WriteSegment& segment : batch.segments) {
-    if (writes.empty() || (writes.back().sectors & segment.sectors) != kAllSectors ||
+    // Zeros make a simulated disk expose any dependence on a released range.
+    const SectorMask sectors = segment.sectors == kReleasedSectors ? kAllSectors : segment.sectors;
+    if (writes.empty() || (writes.back().sectors & sectors) != kAllSectors ||
         writes.back().offset + writes.back().data.size() != segment.offset) {
-      writes.push_back({.offset = segment.offset, .sectors = segment.sectors});
+      writes.push_back({.offset = segment.offset, .sectors = sectors});
     }
     ExpandedWrite& write = writes.back();
     write.data.resize(write.data.size() + segment.length);

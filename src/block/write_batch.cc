@@ -6,6 +6,10 @@ namespace tandemfs {
 namespace {
 
 bool is_valid_segment(const WriteSegment& segment, uint64_t data_bytes) {
+  if (segment.sectors == kReleasedSectors) {
+    return segment.length != 0 && (segment.offset | segment.length) % kBlockBytes == 0 &&
+           (segment.data_offset | segment.data_length) == 0;
+  }
   const bool is_whole = segment.sectors == kAllSectors;
   const uint64_t filled_bytes =
       is_whole ? segment.length.value() : std::popcount(segment.sectors) * kSectorBytes;

@@ -14,6 +14,9 @@ namespace tandemfs {
 // One bit for each sector of a block.
 using SectorMask = uint8_t;
 inline constexpr SectorMask kAllSectors = 0xff;
+// In a WriteSegment without data: its whole blocks are no longer needed, and stay allocated. Until
+// its next write, each sector may read as zeros or as anything that it has held.
+inline constexpr SectorMask kReleasedSectors = 0;
 
 // The sectors that the nonempty range [begin, end) of a block touches.
 constexpr SectorMask get_sector_mask(uint64_t begin, uint64_t end) {
@@ -38,7 +41,7 @@ struct WriteSegment {
   boost::endian::little_uint32_t length = 0;
   boost::endian::little_uint32_t data_offset = 0;
   boost::endian::little_uint32_t data_length = 0;
-  // With any other value the range is one aligned block, and only these sectors of it are filled.
+  // Or kReleasedSectors, or the only sectors to fill in a range of one aligned block.
   SectorMask sectors = kAllSectors;
 };
 

@@ -72,8 +72,10 @@ Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32
   return *header;
 }
 
-void seal_record(Bytes& record, RecordHeader header, bool has_parity) {
+void seal_record(Bytes& record, RecordHeader header, uint64_t checkpoint_sequence,
+                 bool has_parity) {
   header.record_bytes = get_record_bytes(record.size() - sizeof(header));
+  append_struct(record, checkpoint_sequence);
   if (has_parity) {
     record.resize(header.record_bytes - sizeof(ByteParity));
     append_parity(record);
@@ -100,7 +102,7 @@ Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_seq
                .durable_sequence = durable_sequence,
                .page_count = static_cast<uint32_t>(body.images.size()),
                .block_count = static_cast<uint32_t>(body.blocks.size())},
-              has_parity);
+              body.checkpoint_sequence, has_parity);
   return record;
 }
 
@@ -198,7 +200,10 @@ std::optional<RecordBody> decode_record_body(const Superblock& superblock,
     }
     body.blocks.push_back({*descriptor, *content});
   }
-  return body;
+  if (reader.get_remaining().size() >= sizeof(uint64_t) + sizeof(ByteParity)) {
+    body.checkpoint_sequence = *reader.read_struct<uint64_t>();
+  }
+  return body.checkpoint_sequence < header.sequence ? std::optional(std::move(body)) : std::nullopt;
 }
 
 }  // namespace tandemfs

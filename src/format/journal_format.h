@@ -47,9 +47,9 @@ Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, Journal
 Result<JournalHeader> decode_journal_header(const Superblock& superblock, uint32_t slot,
                                             ByteSpan sector);
 
-// Starts a sector. It is followed by the page images, the data blocks, zeros, and the ByteParity of
-// those, which ends a sector and is zero in a mirrored record. It has a checksum of its own so that
-// a search for records can test each sector.
+// Starts a sector. It is followed by the page images, the data blocks, the checkpoint sequence,
+// zeros, and the ByteParity of those, which ends a sector and is zero in a mirrored record. It has
+// a checksum of its own so that a search for records can test each sector.
 struct RecordHeader {
   uint64_t header_checksum = 0;  // Of the rest of this structure, seeded with the journal id.
   uint64_t body_checksum = 0;    // Of the rest of the record, seeded with the journal id.
@@ -79,16 +79,20 @@ struct RecordBlock : BlockDescriptor {
 struct RecordBody {
   std::vector<ByteSpan> images;  // Whole images and deltas.
   std::vector<RecordBlock> blocks;
+  // Every record up to this one was durably at home before the write of this record started, and
+  // may be missing from the ring. 0 in formats 1 and 2.
+  uint64_t checkpoint_sequence = 0;
 };
 
 // `body_bytes` is the sum of the image sizes plus kEncodedBlockBytes for each block.
 constexpr uint64_t get_record_bytes(uint64_t body_bytes) {
-  return round_up(sizeof(RecordHeader) + body_bytes + sizeof(ByteParity), kSectorBytes);
+  return round_up(sizeof(RecordHeader) + body_bytes + sizeof(uint64_t) + sizeof(ByteParity),
+                  kSectorBytes);
 }
 
 // Completes `record`, which is the space for its header, its pages and its blocks. `header` lacks
 // only the length and the checksums.
-void seal_record(Bytes& record, RecordHeader header, bool has_parity);
+void seal_record(Bytes& record, RecordHeader header, uint64_t checkpoint_sequence, bool has_parity);
 
 Bytes encode_record(uint64_t journal_id, uint64_t sequence, uint64_t durable_sequence,
                     const RecordBody& body, bool has_parity = true);

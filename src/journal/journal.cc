@@ -25,6 +25,7 @@
 #include "base/planted_bug.h"
 #include "format/page.h"
 #include "journal/pending_record.h"
+#include "journal/ring_releaser.h"
 #include "runtime/latency_histogram.h"
 
 namespace tandemfs {
@@ -34,6 +35,8 @@ namespace {
 constexpr uint64_t kMaxCommitsInFlight = 16;
 // A record is sealed at this size, so that a small commit is not held up by a large transfer.
 constexpr uint64_t kMaxSharedRecordBytes = 256 * kKibibyte;
+// Frequent checkpoints release most records before the block server writes them in place.
+constexpr uint64_t kMaxCheckpointBytes = 512 * kKibibyte;
 constexpr uint64_t kMaxUndurableBytes = 8 * kMebibyte;
 // The header states the last record after this time without another one, which would state it.
 // Damage to both of its copies is then reported.
@@ -65,12 +68,6 @@ Task<bool> allocate_backing_for_slot(BlockDevice& device, const JournalArea& are
   co_return status || status.error().code != ENOSPC;
 }
 
-// The end of a record in the journal.
-struct Boundary {
-  uint64_t sequence = 0;
-  uint64_t position = 0;
-};
-
 class RingJournal final : public Journal {
  public:
   RingJournal(BlockDevice& device, const JournalArea& area, const JournalHeader& header,
@@ -81,6 +78,7 @@ class RingJournal final : public Journal {
         earlier_outcomes_(header.earlier_outcomes),
         options_(std::move(options)),
         has_backing_(has_backing),
+        releaser_(device, area_, [this] { commit_waiters_.notify_all(); }),
         write_back_(device) {
     scope_.spawn(run_commits());
     scope_.spawn(run_header_writes());
@@ -202,7 +200,9 @@ class RingJournal final : public Journal {
   uint64_t get_seal_bytes() const {
     return std::min(kMaxSharedRecordBytes, area_.get_ring_bytes() / 8);
   }
-  uint64_t get_checkpoint_bytes() const { return area_.get_ring_bytes() / 4; }
+  uint64_t get_checkpoint_bytes() const {
+    return std::min(kMaxCheckpointBytes, area_.get_ring_bytes() / 4);
+  }
   PendingRecord& get_record(uint64_t sequence) {
     return *records_[sequence - durable_.sequence - 1];
   }
@@ -300,12 +300,17 @@ class RingJournal final : public Journal {
       checkpoint_waiters_.notify_all();
       return false;
     }
+    if (end_position > releaser_.get_position_limit()) {
+      return false;
+    }
+    record.checkpoint = checkpoint_;
     has_open_record_ &= sequence != get_appended_sequence();
     record.encode({.journal_id = id_, .sequence = sequence, .durable_sequence = durable_.sequence},
                   area_);
     record_count.add();
     record_byte_count.add(record.encoded.size());
     issued_ = {sequence, issued_.position + record.encoded.size()};
+    releaser_.add_record(issued_.position);
     update_ring_pressure();
     return true;
   }
@@ -401,6 +406,10 @@ class RingJournal final : public Journal {
       stated_sequence_ = header.durable_sequence;
     }
     if (is_checkpoint) {
+      // One checkpoint behind, so that replay still works if the array loses this header's write.
+      if (!is_closed_) {
+        releaser_.release_records(std::min(checkpoint_.position, stated_checkpoint_position_));
+      }
       checkpoint_ = start;
       next_checkpoint_.reset();
       is_ring_full_ = false;
@@ -419,6 +428,7 @@ class RingJournal final : public Journal {
     }
     undurable_bytes_ -= record.max_body_bytes;
     last_durable_position_ = durable_.position;
+    stated_checkpoint_position_ = record.checkpoint.position;
     durable_ = {durable_.sequence + 1, durable_.position + record.encoded.size()};
     record.clear();
     record_pool_.release(record);
@@ -456,6 +466,9 @@ class RingJournal final : public Journal {
       }
     }
     if (status) {
+      while (releaser_.get_position_limit() != UINT64_MAX) {
+        co_await commit_waiters_.wait();  // A late release would erase records of the next journal.
+      }
       close_completion_.set();
     } else {
       spdlog::debug("checkpoint failed: {}", status.error().to_string());
@@ -493,6 +506,7 @@ class RingJournal final : public Journal {
   uint64_t stated_sequence_ = 0;        // The durable_sequence of the last durable header.
   bool is_ring_full_ = false;           // The next record waits for a checkpoint.
   uint64_t last_durable_position_ = 0;  // The start of the last durable record.
+  uint64_t stated_checkpoint_position_ = 0;  // By that record.
   // The last record that is to be durable as soon as possible.
   uint64_t durability_target_ = 0;
   ObjectPool<PendingRecord> record_pool_;
@@ -512,6 +526,7 @@ class RingJournal final : public Journal {
   bool is_closed_ = false;
   Event close_completion_;
 
+  RingReleaser releaser_;
   WriteBack write_back_;
   TaskScope scope_;
 };

@@ -45,7 +45,7 @@ void PendingRecord::encode(RecordHeader header, const JournalArea& area) {
     }
   }
   const uint64_t record_bytes = get_record_bytes(encoded.size() - sizeof(RecordHeader));
-  seal_record(encoded, header, /*has_parity=*/!area.can_mirror(record_bytes));
+  seal_record(encoded, header, checkpoint.sequence, /*has_parity=*/!area.can_mirror(record_bytes));
 }
 
 WriteBatch PendingRecord::make_batch(const JournalArea::RingPart& part, bool has_mirror,

@@ -18,6 +18,12 @@ struct RecordEntry : HomeUpdate {
   uint64_t get_max_encoded_bytes() const { return is_data ? kEncodedBlockBytes : content->size(); }
 };
 
+// The end of a record in the journal.
+struct Boundary {
+  uint64_t sequence = 0;
+  uint64_t position = 0;
+};
+
 struct PendingRecord {
   // Sets `encoded` and the changed sectors of the pages. `header` needs its journal id and its two
   // sequences.
@@ -32,6 +38,7 @@ struct PendingRecord {
   uint64_t max_body_bytes = 0;
   Instant commit_deadline;
   Instant issue_time;
+  Boundary checkpoint;  // That it states.
   Bytes encoded;
   uint32_t pending_write_count = 0;
   WaitQueue durability_waiters;

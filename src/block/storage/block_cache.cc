@@ -15,6 +15,7 @@ namespace tandemfs {
 namespace {
 
 Counter full_cache_counter("block.storage.full_cache_waits");
+Counter released_block_counter("block.storage.released_dirty_blocks");
 Counter image_write_counter("block.storage.image_writes");
 Counter image_byte_counter("block.storage.image_written_bytes");
 
@@ -127,6 +128,8 @@ Result<std::unique_ptr<BlockCache>> BlockCache::create(File& image, uint64_t cap
     return make_system_error(code,
                              fmt::format("cannot allocate a cache of {} bytes", capacity_bytes));
   }
+  // Nearly every access is to a block that was not used recently, and so would miss the TLB.
+  madvise(memory, page_count * kBlockBytes, MADV_HUGEPAGE);
   return std::unique_ptr<BlockCache>(
       new BlockCache(image, {static_cast<AlignedBlock*>(memory), page_count}));
 }
@@ -292,6 +295,19 @@ Result<bool> BlockCache::try_write_batch(const WriteBatch& batch, LogWriter* log
   return is_accepted;
 }
 
+void BlockCache::release_blocks(uint64_t offset, uint64_t length) {
+  uint64_t dirty_count = 0;
+  visit_blocks(offset, length, [&](Shard& shard, const BlockPart& part) {
+    CachePage* const page = shard.find_page(part.block_offset);
+    if (page != nullptr && !page->is_being_written) {
+      dirty_count += page->is_clean() ? 0 : 1;
+      shard.remove_page(*page);
+    }
+    return true;
+  });
+  released_block_counter.add(dirty_count);
+}
+
 bool BlockCache::try_log_block(uint64_t block_offset, LogWriter& log) {
   Shard& shard = get_shard(block_offset);
   const std::lock_guard lock(shard.mutex);
@@ -340,12 +356,13 @@ std::vector<uint64_t> BlockCache::take_queued_offsets() {
   is_exhausted_ = false;
   std::vector<uint64_t> offsets;
   for (const auto& shard : shards_) {
-    std::unique_lock lock(shard->mutex);
-    const std::vector<uint64_t> shard_offsets = std::exchange(shard->queued_offsets, {});
-    lock.unlock();
-    offsets.insert(offsets.end(), shard_offsets.begin(), shard_offsets.end());
+    const std::lock_guard lock(shard->mutex);
+    // Released blocks would distort the pace of a sweep.
+    std::ranges::copy_if(shard->queued_offsets, std::back_inserter(offsets),
+                         [&](uint64_t offset) { return shard->find_page(offset) != nullptr; });
+    queued_count_ -= shard->queued_offsets.size();
+    shard->queued_offsets.clear();
   }
-  queued_count_ -= offsets.size();
   std::ranges::sort(offsets);
   offsets.erase(std::ranges::unique(offsets).begin(), offsets.end());
   return offsets;

@@ -36,6 +36,8 @@ class BlockCache {
   // The same for all of `batch` at once. Returns false, and writes nothing, if the cache or the log
   // is full. Fails with EINVAL if the batch can never fit in the cache.
   Result<bool> try_write_batch(const WriteBatch& batch, LogWriter* log);
+  // Forgets whole blocks, even dirty ones, except those that are being written back.
+  void release_blocks(uint64_t offset, uint64_t length);
   // Appends the cached sectors of a block to `log`, even to its reserve. Returns false if it is
   // full.
   bool try_log_block(uint64_t block_offset, LogWriter& log);

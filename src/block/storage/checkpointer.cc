@@ -18,6 +18,8 @@ Counter slice_counter("block.storage.checkpoint_slices");
 // are scattered. Slices grow only when the sweep falls behind its plan.
 constexpr size_t kMinSliceBlockCount = 32;
 constexpr size_t kMaxSliceBlockCount = 256;
+// One thread copies, submits and waits in turn, and so cannot keep the disk busy.
+constexpr size_t kMaxWorkerCount = 4;
 // A checkpoint starts at these fill levels. The rest absorbs the writes until it ends.
 constexpr double kLogStartFraction = 0.45;
 constexpr double kCacheStartFraction = 0.5;
@@ -60,6 +62,32 @@ class SweepPacer {
 };
 
 }  // namespace
+
+struct Checkpointer::Sweep {
+  // Returns the next blocks that are due, or none if fewer than `min_lag` are overdue.
+  std::span<const uint64_t> take_slice(size_t min_lag, bool takes_all) {
+    const auto due_count =
+        static_cast<size_t>(pacer.compute_due_fraction() * double(offsets.size()));
+    const std::lock_guard lock(mutex);
+    if (due_count < taken_count + min_lag && !takes_all) {
+      return {};
+    }
+    const size_t max_count =
+        takes_all ? offsets.size()
+                  : std::min(due_count + kMinSliceBlockCount, taken_count + kMaxSliceBlockCount);
+    const size_t count = std::min(max_count, offsets.size()) - taken_count;
+    taken_count += count;
+    return std::span(offsets).subspan(offsets.size() - taken_count, count);
+  }
+
+  const std::vector<uint64_t> offsets;
+  const SweepPacer pacer;
+  std::mutex mutex;  // Guards the changes of the other members.
+  std::atomic<size_t> taken_count = 0;
+  Status stamp_status;
+  Status write_status;
+  std::vector<uint64_t> failed_offsets;
+};
 
 Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer)
     : cache_(cache), log_(log), committer_(committer), thread_([this] { run_checkpoints(); }) {}
@@ -124,36 +152,40 @@ Result<bool> Checkpointer::keep_blocks_in_log(std::span<const uint64_t> block_of
   return true;
 }
 
-Status Checkpointer::run_checkpoint() {
-  const uint64_t start_position = log_.get_head_position();
-  const std::vector<uint64_t> offsets = cache_.take_queued_offsets();
-  const SweepPacer pacer(cache_, log_);
-  Status stamp_status;
-  Status write_status;
-  std::vector<uint64_t> failed_offsets;
-  for (size_t index = 0; index < offsets.size();) {
-    const auto due_index =
-        static_cast<size_t>(pacer.compute_due_fraction() * double(offsets.size()));
-    const size_t end_index =
-        std::min({due_index + kMinSliceBlockCount, index + kMaxSliceBlockCount, offsets.size()});
-    if (due_index < index && sleep_briefly(200us)) {
+void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
+  std::vector<std::jthread> helpers;
+  while (sweep.taken_count < sweep.offsets.size()) {
+    // The blocks have left the queue, so a stop must complete the sweep.
+    const auto slice = sweep.take_slice(worker_index * kMaxSliceBlockCount, is_stopping_);
+    if (slice.empty()) {
+      std::this_thread::sleep_for(worker_index == 0 ? 500us : 2ms);
       continue;
     }
-    // The blocks have left the queue, so a stop must complete the sweep.
-    const auto slice =
-        std::span(offsets).subspan(index, (is_stopping_ ? offsets.size() : end_index) - index);
-    if (Status result = log_.stamp_head_position(); !result) {
-      stamp_status = std::move(result);
+    if (worker_index == 0 && slice.size() == kMaxSliceBlockCount &&
+        helpers.size() + 1 < kMaxWorkerCount) {
+      helpers.emplace_back(&Checkpointer::run_sweep_worker, this, std::ref(sweep),
+                           helpers.size() + 1);
     }
-    if (Status result = cache_.write_back(slice, &failed_offsets); !result) {
-      write_status = std::move(result);
-    }
-    index += slice.size();
     slice_counter.add();
+    const Status stamp_status = log_.stamp_head_position();
+    std::vector<uint64_t> failed_offsets;
+    const Status write_status = cache_.write_back(slice, &failed_offsets);
+    const std::lock_guard lock(sweep.mutex);
+    sweep.stamp_status = stamp_status ? sweep.stamp_status : stamp_status;
+    sweep.write_status = write_status ? sweep.write_status : write_status;
+    sweep.failed_offsets.insert(sweep.failed_offsets.end(), failed_offsets.begin(),
+                                failed_offsets.end());
   }
-  TRY(stamp_status);
+}
+
+Status Checkpointer::run_checkpoint() {
+  const uint64_t start_position = log_.get_head_position();
+  Sweep sweep{cache_.take_queued_offsets(), SweepPacer(cache_, log_)};
+  run_sweep_worker(sweep, 0);
+  TRY(sweep.stamp_status);
+  const Status& write_status = sweep.write_status;
   // One unwritable block fails the whole write into which it was merged.
-  failed_offsets = write_blocks_separately(failed_offsets);
+  const std::vector<uint64_t> failed_offsets = write_blocks_separately(sweep.failed_offsets);
   if (!failed_offsets.empty()) {
     if (failed_offsets.size() > kMaxUnwritableBlockCount ||
         !TRY(keep_blocks_in_log(failed_offsets))) {

@@ -3,10 +3,12 @@
 // Frees the intent log and the cache by writing dirty blocks to the image.
 //
 // Writing them all at once would queue hundreds of megabytes in front of the log's next commit. A
-// checkpoint instead sweeps them in address order, a small slice at a time, just fast enough to
-// finish before the log or the cache is full. It then moves the log's tail to where the head was
+// checkpoint instead sweeps them by descending address, a small slice at a time, just fast enough
+// to finish before the log or the cache is full. It then moves the log's tail to where the head was
 // when the sweep began. It logs a few unwritable blocks again, so that they stop nothing. If there
 // are more, the tail stays, and the sweep is repeated.
+//
+// The journals have the lowest addresses, so most of their blocks are released before their turn.
 
 #include <thread>
 
@@ -28,7 +30,11 @@ class Checkpointer {
   Status get_status() const;
 
  private:
+  struct Sweep;
+
   void run_checkpoints();
+  // Writes slices until none is left. Worker 0 starts the others, which work only while it lags.
+  void run_sweep_worker(Sweep& sweep, size_t worker_index);
   Status run_checkpoint();
   // Returns the blocks that are still unwritten. It skips the rest once too many have failed.
   std::vector<uint64_t> write_blocks_separately(std::span<const uint64_t> block_offsets);

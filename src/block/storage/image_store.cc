@@ -103,6 +103,11 @@ Result<bool> ImageStore::try_write_batch(const WriteBatch& batch) {
   if (!is_written) {
     TRY(get_checkpoint_status());
   }
+  for (const WriteSegment& segment : batch.segments) {
+    if (is_written && segment.sectors == kReleasedSectors) {
+      cache_->release_blocks(segment.offset, segment.length);
+    }
+  }
   schedule_commit();
   return is_written;
 }

@@ -42,6 +42,20 @@ uint64_t collect_records(const Superblock& superblock, SalvagedJournal& journal)
   return durable_sequence;
 }
 
+// Drops the records before the last gap among those that a checkpoint has released.
+void skip_released_records(SalvagedJournal& journal) {
+  uint64_t last_missing = 0;
+  for (const auto& [sequence, body] : journal.records) {
+    last_missing = std::max(last_missing, body.checkpoint_sequence);
+  }
+  while (last_missing > 0 && journal.records.contains(last_missing)) {
+    --last_missing;
+  }
+  journal.records.erase(journal.records.begin(), journal.records.upper_bound(last_missing));
+  uint64_t& start_sequence = journal.closed_header.start_sequence;
+  start_sequence = std::max(start_sequence, last_missing + 1);
+}
+
 // Fails unless ordinary replay, which needs every record to be readable, agrees with `journal`.
 Task<Status> check_records_readable(const JournalArea& area, const JournalHeader& header,
                                     const SalvagedJournal& journal) {
@@ -96,6 +110,7 @@ Task<Result<std::optional<SalvagedJournal>>> read_journal(BlockDevice& device,
   if (!header && !journal.records.empty()) {
     closed.start_sequence = journal.records.begin()->first;
   }
+  skip_released_records(journal);
   // A gap after the durable records is the end of the journal.
   uint64_t end_sequence = std::max(closed.start_sequence, durable_sequence + 1);
   while (journal.records.contains(end_sequence)) {

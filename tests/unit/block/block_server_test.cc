@@ -287,7 +287,8 @@ TEST_F(BlockServerTest, InvalidOrFencedBatchChangesNothing) {
            {kBlockBytes, WriteBatch::kMaxTotalLength},
            {kBlockBytes, kSectorBytes, 0, kSectorBytes + 1},
            {kBlockBytes, kSectorBytes, UINT32_MAX, 2},
-           {kBlockBytes, kBlockBytes, 0, 0, /*sectors=*/0},
+           {kBlockBytes, kBlockBytes, 0, 1, kReleasedSectors},
+           {kBlockBytes, kSectorBytes, 0, 0, kReleasedSectors},
            {kBlockBytes, kBlockBytes, 0, kSectorBytes + 1, /*sectors=*/2},
            {kBlockBytes, kSectorBytes, 0, 0, /*sectors=*/1},
            {kBlockBytes + kSectorBytes, kBlockBytes, 0, 0, /*sectors=*/1}}) {

@@ -263,6 +263,38 @@ TEST_F(ImageStoreTest, FailedCheckpointKeepsCommittedWritesInTheLog) {
   }
 }
 
+TEST_F(ImageStoreTest, ReleasedBlocksAreNotWrittenInPlaceUnlessTheyAreWrittenAgain) {
+  open_store();
+  ASSERT_TRUE(write(kDataOffset, Bytes(4 * kBlockBytes, 1)));
+  const WriteSegment release{kDataOffset + kBlockBytes, 2 * kBlockBytes, 0, 0, kReleasedSectors};
+  ASSERT_EQ(store->try_write_batch({{&release, 1}, {}}), true);
+  ASSERT_TRUE(write(kDataOffset + 2 * kBlockBytes, Bytes(kSectorBytes, 2)));
+  ASSERT_TRUE(commit());
+  EXPECT_EQ(recover_without_unsynced_writes()[kDataOffset + 2 * kBlockBytes], 2);
+  ASSERT_TRUE(store->close());
+  Bytes expected(4 * kBlockBytes, 1);
+  std::fill_n(&expected[kBlockBytes], 2 * kBlockBytes, 0);
+  std::fill_n(&expected[2 * kBlockBytes], kSectorBytes, 2);
+  Bytes content(expected.size());
+  ASSERT_TRUE(image.read(kDataOffset, content));
+  EXPECT_EQ(content, expected);
+}
+
+TEST(ByteParityTest, EqualsItsDefinition) {
+  Random random(1);
+  for (const size_t size : {0, 255, 256, 257, 70000}) {
+    Bytes bytes(size, 0xff);
+    ByteParity expected;
+    for (size_t index = 0; index < size; ++index) {
+      bytes[index] = index < 512 ? 0xff : random.draw();
+      expected.sum += bytes[index];
+      expected.weighted_sum += bytes[index] * (size - index);
+    }
+    EXPECT_EQ(compute_byte_parity(bytes).sum, expected.sum);
+    EXPECT_EQ(compute_byte_parity(bytes).weighted_sum, expected.weighted_sum);
+  }
+}
+
 TEST_F(ImageStoreTest, ReplayRepeatsTheOrderOfRacingWrites) {
   open_store();
   constexpr uint64_t kBlockCount = 1000;

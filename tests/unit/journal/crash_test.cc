@@ -318,7 +318,7 @@ TEST(CrashTest, RecoveryLeavesExactlyTheRecordsThatItReports) {
   for (const char* name :
        {"journal.checkpoints", "replay.blocks_written", "replay.blocks_of_stale_epochs",
         "replay.invalid_pages_replaced", "replay.discarded_records", "replay.mirror_reads",
-        "replay.delta_gaps", "journal.blocks_home_with_record",
+        "replay.delta_gaps", "journal.released_bytes", "journal.blocks_home_with_record",
         "replay.invalid_pages_rebuilt_from_deltas"}) {
     EXPECT_GT(get_counter(name), before.at(name)) << name;
   }
