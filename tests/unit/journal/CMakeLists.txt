@@ -2,3 +2,7 @@ add_test_program(journal tandemfs_journal tandemfs_simulator)
 
 add_executable(journal_benchmark journal_benchmark.cc)
 target_link_libraries(journal_benchmark PRIVATE tandemfs_journal)
+
+add_executable(commit_benchmark commit_benchmark.cc)
+target_link_libraries(commit_benchmark PRIVATE tandemfs_journal)
+link_allocator(commit_benchmark)
