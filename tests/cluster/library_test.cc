@@ -7,6 +7,7 @@
 #include <sys/xattr.h>
 
 #include <atomic>
+#include <boost/scope_exit.hpp>
 #include <map>
 
 #include "cluster/capabilities.h"
@@ -533,44 +534,67 @@ TEST_F(LibraryTest, PutsAndRenamesRaceOntoOneName) {
   EXPECT_EQ(winner_count, 60);
 }
 
-// A repeated exclusive put would give EEXIST, and a repeated removal ENOENT.
-TEST_F(LibraryTest, OperationsRunOnceAcrossRestartsOfTheNode) {
-  const Channel channel = open_channel(local);
-  std::atomic<bool> is_finished = false;
+class LibraryFaultTest : public LibraryTest {
+ protected:
+  // A repeated exclusive put would give EEXIST, and a repeated removal ENOENT.
+  void run_batches_during(const std::function<void()>& inject_faults) {
+    const Channel channel = open_channel(local);
+    std::atomic<bool> is_finished = false;
+    run_in_parallel(5, [&](size_t thread) {
+      if (thread == 0) {
+        BOOST_SCOPE_EXIT_ALL(&) { is_finished = true; };
+        inject_faults();
+      }
+      for (int round = 0; !is_finished && !HasFailure(); ++round) {
+        std::vector<std::string> names;
+        std::vector<std::string> bodies;
+        for (size_t index = 0; index < (thread == 1 ? 1 : 40); ++index) {
+          names.push_back(fmt::format("{}.{}.{}", thread, round, index));
+          bodies.push_back(generate_data(index == 20 ? 2'500'000 : 1000, index));
+        }
+        std::vector<tandemfs_operation> operations;
+        std::ranges::transform(names, bodies, std::back_inserter(operations), make_put);
+        for (tandemfs_operation& put : operations) {
+          put.flags = TANDEMFS_NOREPLACE;
+        }
+        EXPECT_THAT(run_batch(channel, operations), Each(0));
+        for (size_t index = 0; index < names.size(); ++index) {
+          EXPECT_TRUE(index % 10 != 0 || read_file(remote / names[index]) == bodies[index]);
+          operations[index].kind = TANDEMFS_REMOVE;
+        }
+        EXPECT_THAT(run_batch(channel, operations), Each(0));
+      }
+    });
+    EXPECT_THAT(list_names(remote), IsEmpty());
+  }
+};
+
+TEST_F(LibraryFaultTest, OperationsRunOnceAcrossRestartsOfTheNode) {
   uint64_t interrupted_batch_count = 0;
-  run_in_parallel(5, [&](size_t thread) {
-    if (thread == 0) {
-      for (int count = 0; count < 4; ++count) {
-        usleep(300'000);
-        crash_node_process("node-0");
-        get_status(local);
-        interrupted_batch_count +=
-            query_counter("node-0", "fuse.batches_found_committed_after_restart");
-      }
-      is_finished = true;
-    }
-    for (int round = 0; !is_finished && !HasFailure(); ++round) {
-      std::vector<std::string> names;
-      std::vector<std::string> bodies;
-      for (size_t index = 0; index < (thread == 1 ? 1 : 40); ++index) {
-        names.push_back(fmt::format("{}.{}.{}", thread, round, index));
-        bodies.push_back(generate_data(index == 20 ? 2'500'000 : 1000, index));
-      }
-      std::vector<tandemfs_operation> operations;
-      std::ranges::transform(names, bodies, std::back_inserter(operations), make_put);
-      for (tandemfs_operation& put : operations) {
-        put.flags = TANDEMFS_NOREPLACE;
-      }
-      EXPECT_THAT(run_batch(channel, operations), Each(0));
-      for (size_t index = 0; index < names.size(); ++index) {
-        EXPECT_TRUE(index % 10 != 0 || read_file(remote / names[index]) == bodies[index]);
-        operations[index].kind = TANDEMFS_REMOVE;
-      }
-      EXPECT_THAT(run_batch(channel, operations), Each(0));
+  run_batches_during([&] {
+    for (int count = 0; count < 4; ++count) {
+      usleep(300'000);
+      crash_node_process("node-0");
+      get_status(local);
+      interrupted_batch_count +=
+          query_counter("node-0", "fuse.batches_found_committed_after_restart");
     }
   });
-  EXPECT_THAT(list_names(remote), IsEmpty());
   EXPECT_GT(interrupted_batch_count, 0);
+}
+
+TEST_F(LibraryFaultTest, OperationsRunOnceAcrossFences) {
+  run_batches_during([&] {
+    usleep(300'000);
+    pause_process("node-0");
+    EXPECT_TRUE(wait_until_node_is_absent(0));
+    signal_process("node-0", SIGCONT);
+    get_status(local);
+    usleep(300'000);
+    kill_processes({"block"});
+    restart_processes();
+    get_status(local);
+  });
 }
 
 TEST_F(LibraryTest, BenchVerifiesItsPuts) {
