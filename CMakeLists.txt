@@ -42,6 +42,7 @@ include(cmake/layer.cmake)
 foreach(layer base format runtime net block membership lock journal fs fuse library import fsck bench cli)
   add_subdirectory(src/${layer})
 endforeach()
+include(cmake/profile.cmake)
 
 add_subdirectory(src/preload)
 add_subdirectory(packaging)

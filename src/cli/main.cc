@@ -6,6 +6,7 @@
 #include "base/file_descriptor.h"
 #include "bench/command.h"
 #include "cli/commands.h"
+#include "cli/huge_page_heap.h"
 #include "cli/units.h"
 #include "import/command.h"
 
@@ -80,6 +81,9 @@ int run_command_line(int argument_count, char** arguments) {
 }  // namespace tandemfs
 
 int main(int argument_count, char** arguments) {
+#ifdef TANDEMFS_USES_TCMALLOC
+  tandemfs::enable_huge_page_heap();
+#endif
   try {
     return tandemfs::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {  // Such as std::filesystem::filesystem_error.
