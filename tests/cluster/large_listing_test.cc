@@ -1,0 +1,81 @@
+// opendir(3) scans a large directory outside the kernel's locks.
+
+#include <dirent.h>
+
+#include "known_bugs/fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+namespace fs = std::filesystem;
+using Stream = std::unique_ptr<DIR, int (*)(DIR*)>;
+
+// With names of 250 bytes, the directory then has index pages.
+constexpr size_t kFileCount = 4500;
+
+std::set<std::string> read_names(const Stream& stream) {
+  std::set<std::string> names;
+  while (const dirent* const entry = readdir(stream.get())) {  // NOLINT(concurrency-mt-unsafe)
+    EXPECT_TRUE(names.insert(entry->d_name).second) << entry->d_name;
+  }
+  return names;
+}
+
+class LargeListingTest : public FaultFixture {
+ protected:
+  // Node 1 has the locks of the buckets.
+  void create_large_directory() {
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    const Path path = get_mount(1) / "large";
+    fs::create_directory(path);
+    std::vector<std::jthread> threads;
+    constexpr size_t kThreadCount = 10;
+    threads.reserve(kThreadCount);
+    for (size_t first_index = 0; first_index < kThreadCount; ++first_index) {
+      threads.emplace_back([=] {
+        for (size_t index = first_index; index < kFileCount; index += kThreadCount) {
+          EXPECT_EQ(try_open(path / fmt::format("{:0250}", index), O_WRONLY | O_CREAT | O_EXCL), 0);
+        }
+      });
+    }
+  }
+
+  Stream open_stream() const { return {opendir((get_mount(0) / "large").c_str()), closedir}; }
+  uint64_t count_prefetched_passes() { return query_counter("node-0", "fuse.prefetched_listings"); }
+};
+
+TEST_F(LargeListingTest, FirstReadShowsEachChangeAfterOpendirOfAQuietDirectory) {
+  create_large_directory();
+  EXPECT_EQ(read_names(open_stream()).size(), kFileCount + 2);
+  EXPECT_EQ(count_prefetched_passes(), 1);
+  const Stream stream = open_stream();
+  write_file(get_mount(1) / "large/late", "");
+  const std::set<std::string> names = read_names(stream);
+  EXPECT_TRUE(names.contains("late"));
+  EXPECT_EQ(names.size(), kFileCount + 3);
+}
+
+// Dovecot records the time of such an fstat, and lists again only once that has changed.
+TEST_F(LargeListingTest, ListingOfABusyDirectoryHasEachFileFromBeforeAnFstat) {
+  create_large_directory();
+  std::atomic<size_t> delivered_count = 0;
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++delivered_count) {
+      write_file(get_mount(1) / "large" / std::to_string(delivered_count), "");
+    }
+  });
+  for (int round = 0; round < 20; ++round) {
+    const Stream stream = open_stream();
+    const size_t min_count = delivered_count;
+    struct stat status{};
+    ASSERT_EQ(fstat(dirfd(stream.get()), &status), 0);
+    const std::set<std::string> names = read_names(stream);
+    for (size_t index = 0; index < min_count; ++index) {
+      ASSERT_TRUE(names.contains(std::to_string(index))) << index << " of " << min_count;
+    }
+  }
+  EXPECT_GT(count_prefetched_passes(), 0);
+}
+
+}  // namespace
+}  // namespace tandemfs
