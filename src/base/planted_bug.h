@@ -35,6 +35,7 @@ enum class PlantedBug {
   kKeepStagedOrphan,
   kKeepCachedEntries,
   kKeepCachedAttributes,
+  kIgnoreLostCreate,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

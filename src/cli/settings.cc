@@ -212,6 +212,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"cpu_placement", &OptimizationOptions::disables_cpu_placement},
     {"deferred_return", &OptimizationOptions::disables_deferred_return},
     {"directory_cache", &OptimizationOptions::disables_directory_cache},
+    {"early_create_reply", &OptimizationOptions::disables_early_create_reply},
     {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
     {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
     {"name_visibility", &OptimizationOptions::disables_name_visibility},

@@ -99,13 +99,13 @@ TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectoryWithAStoppableClock) {
   start_cluster({.node_count = 1, .clock_mode = "stoppable"});
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
-               {{"node-0", "fuse.requests", 19}, {"node-0", "block.client.pings", 14}});
+               {{"node-0", "fuse.requests", 19}, {"node-0", "block.client.pings", 10}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildirWithAStoppableClock) {
   start_cluster({.node_count = 1, .clock_mode = "stoppable"});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
-               {{"node-0", "fuse.requests", 28}, {"node-0", "block.client.pings", 23}});
+               {{"node-0", "fuse.requests", 28}, {"node-0", "block.client.pings", 19}});
 }
 
 }  // namespace

@@ -162,5 +162,19 @@ TEST_F(PendingCreateTest, DurableCreateSucceedsOnceAfterARestart) {
   check_created_file();
 }
 
+// Calls that have not taken effect then fail with EAGAIN.
+TEST_F(PendingCreateTest, DurableCreateSucceedsAfterRepeatedCrashes) {
+  start_cluster_with_directory("300ms");
+  const BackgroundCall call = start_create("new");
+  ASSERT_TRUE(wait_for_early_replies(1));
+  pause_process("lock-0");
+  for (int index = 0; index < 5; ++index) {
+    crash_node_process("node-0", SIGALRM);
+  }
+  signal_process("lock-0", SIGCONT);
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  check_created_file();
+}
+
 }  // namespace
 }  // namespace tandemfs

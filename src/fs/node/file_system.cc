@@ -89,6 +89,11 @@ struct DataChangeBody {
   DataChange change;
 };
 
+OperationKind get_query_kind(Confirmation confirmation) {
+  return confirmation == Confirmation::kInherited ? OperationKind::kConfirmedQuery
+                                                  : OperationKind::kQuery;
+}
+
 // Each operation is one transaction body, which the supervisor runs exactly once.
 class ClusterFileSystem final : public FileSystem {
  public:
@@ -112,18 +117,18 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
-                                  std::string_view name) override {
+                                  std::string_view name, Confirmation confirmation) override {
     return supervisor_.run_operation(
         [=, &caller](Transaction& transaction) {
           return look_up_name(transaction, caller, directory, name);
         },
-        {.latency = &lookup_latency});
+        {.kind = get_query_kind(confirmation), .latency = &lookup_latency});
   }
 
-  Task<Result<Attributes>> get_attributes(InodeId inode) override {
+  Task<Result<Attributes>> get_attributes(InodeId inode, Confirmation confirmation) override {
     return supervisor_.run_operation(
         [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); },
-        {.latency = &get_attributes_latency});
+        {.kind = get_query_kind(confirmation), .latency = &get_attributes_latency});
   }
 
   Task<Result<Attributes>> get_inode_fields(InodeId id) override {
@@ -154,10 +159,13 @@ class ClusterFileSystem final : public FileSystem {
                        {.latency = &set_attributes_latency});
   }
 
-  Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) override {
-    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
-      return check_inode_access(transaction, caller, inode, mask);
-    });
+  Task<Status> check_access(const Credentials& caller, InodeId inode, int mask,
+                            Confirmation confirmation) override {
+    return supervisor_.run_operation(
+        [=, &caller](Transaction& transaction) {
+          return check_inode_access(transaction, caller, inode, mask);
+        },
+        {.kind = get_query_kind(confirmation)});
   }
 
   Task<Result<std::string>> get_xattr(const Credentials& caller, InodeId inode,

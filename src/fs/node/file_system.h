@@ -32,6 +32,14 @@ class SizeSubscriber;
 
 inline constexpr uint64_t kMaxSinglePutBytes = 256 * kKibibyte;
 
+// Whether a query confirms the node's admission, which may take a ping; see session_runner.h.
+enum class Confirmation : uint8_t {
+  kRequired,
+  // An earlier operation of the same system call has done so. The kernel checks permission, by a
+  // GETATTR, before each LOOKUP and open. See journal/inherited-confirmation.md.
+  kInherited,
+};
+
 class FileSystem {
  public:
   // Joins the cluster, waiting for servers that are unreachable. Fails, with a message, for a
@@ -53,8 +61,10 @@ class FileSystem {
 
   // For a directory, lookup returns no current size, link count or times; get_attributes does.
   virtual Task<Result<Attributes>> lookup(const Credentials& caller, InodeId directory,
-                                          std::string_view name) = 0;
-  virtual Task<Result<Attributes>> get_attributes(InodeId inode) = 0;
+                                          std::string_view name,
+                                          Confirmation confirmation = Confirmation::kRequired) = 0;
+  virtual Task<Result<Attributes>> get_attributes(
+      InodeId inode, Confirmation confirmation = Confirmation::kRequired) = 0;
   // Returns what lookup does, and never waits for the writers of a directory.
   virtual Task<Result<Attributes>> get_inode_fields(InodeId inode) = 0;
   struct CachedAttributes {
@@ -66,7 +76,8 @@ class FileSystem {
   virtual Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                                   AttributeChanges changes) = 0;
   // `mask` combines R_OK, W_OK and X_OK. Opening an inode is this check alone.
-  virtual Task<Status> check_access(const Credentials& caller, InodeId inode, int mask) = 0;
+  virtual Task<Status> check_access(const Credentials& caller, InodeId inode, int mask,
+                                    Confirmation confirmation = Confirmation::kRequired) = 0;
 
   // Extended attributes, ACLs included, with the rules of xattr(7) and acl(5).
   virtual Task<Result<std::string>> get_xattr(const Credentials& caller, InodeId inode,

@@ -60,7 +60,8 @@ Task<Result<bool>> SessionRunner::wait_for_record(RecordId record) {
   return run_in_session<TransactionContext>(
       [this, record](TransactionContext& session) -> Task<Result<bool>> {
         if (session.journal->get_id() != record.journal_id) {
-          co_return is_record_committed(record.journal_id, record.sequence);
+          co_return is_record_committed(record.journal_id, record.sequence) ||
+              is_bug_planted(PlantedBug::kIgnoreLostCreate);
         }
         co_await session.journal->wait_until_durable(record.sequence);
         co_return true;

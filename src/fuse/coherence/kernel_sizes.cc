@@ -35,8 +35,8 @@ void KernelSizes::record_reply(NodeId node, const Attributes& attributes) {
   }
 }
 
-Task<Result<Attributes>> KernelSizes::get_attributes(pid_t thread_id, NodeId node,
-                                                     bool has_handle) {
+Task<Result<Attributes>> KernelSizes::get_attributes(pid_t thread_id, NodeId node, bool has_handle,
+                                                     Confirmation confirmation) {
   if (KernelSize* size = find_size(node);
       size != nullptr && (has_handle || size->is_seek_helper(thread_id))) {
     Task<Result<Attributes>> preparation =
@@ -46,7 +46,7 @@ Task<Result<Attributes>> KernelSizes::get_attributes(pid_t thread_id, NodeId nod
     co_return attributes;
   }
   const InodeId inode = nodes_.get_node(node).inode;
-  Attributes attributes = CO_TRY(co_await file_system_.get_attributes(inode));
+  Attributes attributes = CO_TRY(co_await file_system_.get_attributes(inode, confirmation));
   if (CO_TRY(co_await permissions_.prepare_reply(thread_id, node, attributes))) {
     // An outdated size would count as a possible offset of an append.
     attributes = CO_TRY(co_await file_system_.get_attributes(inode));

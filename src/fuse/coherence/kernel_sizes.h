@@ -32,7 +32,8 @@ class KernelSizes {
   // The kernel may take `attributes` from a reply.
   void record_reply(NodeId node, const Attributes& attributes);
   // Serves GETATTR. Only that of lseek has a handle, and its caller holds i_rwsem.
-  Task<Result<Attributes>> get_attributes(pid_t thread_id, NodeId node, bool has_handle);
+  Task<Result<Attributes>> get_attributes(pid_t thread_id, NodeId node, bool has_handle,
+                                          Confirmation confirmation);
   // Serves SETATTR. The reply must follow without a suspension.
   Task<Result<Attributes>> set_attributes(const Credentials& caller, NodeId node,
                                           AttributeChanges changes);

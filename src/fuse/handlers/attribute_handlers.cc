@@ -110,12 +110,13 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
 }
 
 Task<Status> GetattrHandler::get_file_attributes(Request& request, NodeId node, bool has_handle) {
-  Result<Attributes> result =
-      co_await context_.kernel_sizes.get_attributes(request.get_thread_id(), node, has_handle);
+  const bool is_end_of_open = context_.connection.is_end_of_open(request.get_header());
+  Result<Attributes> result = co_await context_.kernel_sizes.get_attributes(
+      request.get_thread_id(), node, has_handle,
+      is_end_of_open ? Confirmation::kInherited : Confirmation::kRequired);
   // ESTALE would make `open` create its file a second time.
-  if (const NodeRecord* const record = result ? nullptr : context_.connection.find_node(node);
-      record != nullptr && result.error().code == ESTALE && request.get_thread_id() != 0 &&
-      std::cmp_equal(record->opening_thread_id, request.get_thread_id())) {
+  if (is_end_of_open && !result && result.error().code == ESTALE) {
+    const NodeRecord* const record = context_.connection.find_node(node);
     const fuse_in_header& caller = request.get_header();
     result =
         Attributes{.id = record->inode, .mode = record->mode, .uid = caller.uid, .gid = caller.gid};

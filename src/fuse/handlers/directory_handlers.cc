@@ -13,7 +13,8 @@ Task<Status> DirectoryHandlers::open_directory(Request& request) {
   const Credentials caller = get_credentials(request);
   const InodeId inode = context_.get_inode(node);
   if (!is_opening_root(request.get_thread_id(), node)) {
-    CO_TRY(co_await context_.file_system.check_access(caller, inode, R_OK));
+    CO_TRY(
+        co_await context_.file_system.check_access(caller, inode, R_OK, Confirmation::kInherited));
   }
   // opendir(3) sets O_NONBLOCK, and an open for fsync or openat normally does not.
   if (const Instant start_time = context_.file_system.get_next_listing_time(inode);

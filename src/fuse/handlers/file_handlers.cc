@@ -113,7 +113,8 @@ Task<Status> open_file(MountContext& context, Request& request) {
   FileSystem& file_system = context.file_system;
   const Credentials caller = get_credentials(request);
   const InodeId inode = context.get_inode(node);
-  CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags)));
+  CO_TRY(co_await file_system.check_access(caller, inode, get_access_mask(open_flags),
+                                           Confirmation::kInherited));
   CO_TRY(co_await check_execution_conflict(context, node, open_flags));
   const fuse_open_out file = make_direct_io_file(context);
   KernelSize& kernel_size = record_open(context, node, open_flags, file.fh);

@@ -84,8 +84,8 @@ Task<Status> LookupHandler::look_up_entry(Request& request, const Credentials& c
   CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry,
                                             context_.attribute_cache.get_end_time(entry.parent)));
   const NodeId hashed_directory = context_.nodes.find_hashed_directory(entry);
-  Result<Attributes> attributes =
-      co_await context_.file_system.lookup(caller, context_.get_inode(entry.parent), entry.name);
+  Result<Attributes> attributes = co_await context_.file_system.lookup(
+      caller, context_.get_inode(entry.parent), entry.name, Confirmation::kInherited);
   if (!attributes && context_.rename_guard.has_restarted_create(thread_id)) {
     if (attributes.error().code == ENOENT) {
       attributes = co_await look_up_restarted_create(caller, entry);

@@ -115,6 +115,16 @@ Task<Handle> RecordingClient::create(Path path, uint32_t type) {
   operation.permissions = kInitialPermissions;
   const Credentials creator{.gid = operation.file};
   const size_t index = record_invocation(std::move(operation));
+  // As the FUSE adapter does for O_EXCL.
+  if (type == S_IFREG) {
+    RecordId record;
+    const Result<Attributes> file = co_await file_system_.begin_create(
+        creator, path.directory->id, path.name, kInitialPermissions, record);
+    if (!file || (co_await file_system_.wait_for_record(record)).value_or(false)) {
+      co_return record_opened_inode(index, file);
+    }
+    file_system_.drop_references(file->id, 1);
+  }
   co_return record_opened_inode(index,
                                 co_await file_system_.create(creator, path.directory->id, path.name,
                                                              {.mode = type | kInitialPermissions}));
