@@ -20,6 +20,16 @@ Requests for one delivery by the owner (`CountBudgetTest`):
 | Entries, as with `stoppable` | 19 | 28 | 14; 23 |
 | Entries and attributes, as with a trusted lease | 16 | 16 | |
 
+At a low rate, where renewals weigh most: 4 nodes with 2 mounts each, 80 deliveries a second on each mount, `continuous`, 15 s. The CPU times are the node's and its notifier's,
+on a machine with a load average of 50 to 85; the runs with and without the cache were concurrent.
+
+| For one delivery | Requests | CPU µs | Helpers; periods |
+| --- | --- | --- | --- |
+| One shared directory at depth 2, `disable = ['directory_cache']` | 28.1; 28.0 | 852; 835 | |
+| With the cache | 16.2; 16.2 | 684; 683 | 0.02; 0.02 |
+| 1,000 Maildirs with Zipf exponent 1, without it | 46.3 | 1,044 | |
+| With the cache | 30.9 | 882 | 0.07; 0.07 |
+
 ## Entries
 
 **Only a helper thread gets a timeout**, so the node knows when it has started. Other replies have timeout 0, which can only shorten it.
@@ -69,6 +79,8 @@ A period starts after 16 GETATTRs with one ctime and no LOOKUP.
 - **ACLs** are cached during a period, so another user's walk needs no GETXATTR there. Elsewhere each permission check drops them anyway (`fuse_perm_getattr`), so no more can be saved.
 - **A `stat` can read the kernel's inode after it has found the cache valid**, and after a LOOKUP has overwritten it. Replies without times and link count
   therefore carry the last cached ones.
+- **A period needs the root page, which no permission check fetches.** At first the helper's lookups did that by accident. Once lookups could go straight to their bucket,
+  an ancestor that another node had changed stayed uncached for good. The node now fetches the times after 24 such checks without a lookup of a file in between, at most every 2 s.
 - **`tmp/` and `new/` stay uncached.** A local create or rename invalidates all attributes of its parents, and a permission check cannot be cached without `stat`.
 
 ## What the missing requests had been doing
@@ -80,6 +92,22 @@ A period starts after 16 GETATTRs with one ctime and no LOOKUP.
 | The nodes that a RENAME or RMDIR has looked up | The thread's last lookups being of this call | They are ignored if another node of that name has had a timeout |
 | Deferred lookup errors | The next GETATTR | They end the period, and prevent a new one |
 | `WalkBarrier` | A GETATTR of the parent | The first rename with a mount below it excludes both parents for good, and waits 2 s if they were cached, which is the barrier's own limit |
+
+## Tests
+
+`BusyDirectoryTest` and the races of bugs 16, 55, 64, 97 and 104 now start from a path that `RESOLVE_CACHED` resolves. The history checker found no violation in either clock mode,
+with 8 faults each and with entries being revoked. The simulator caches in a model of the kernel. Each of these removals makes a test fail:
+
+| Removed | Fails |
+| --- | --- |
+| The revocation of entries; the end of a period | 5 and 9 of 40 seeds; the history of `DirectoryCacheTest` |
+| The wait after a rejoin; after a restart | `ShortLeaseDirectoryCacheTest`. The history passed without them: with the default lease, entries expire before the rejoin |
+| The notifier's invalidation | `DescriptorHasNoOldAclOnAPausedOrRestartedNode` |
+| The retained fields | `LookupKeepsTheCachedFieldsInTheKernelsInode`. `StatIsStableDuringLookups` passed without them |
+| Each of the first three rows of the previous table | `LookupAfterThatOfARemovedFileFindsItsName`, `RenameOfACachedSourceSeesNoTargetThatAppearedAfterItsRemoval`, `DescriptorFollowsTheRenameOfACachedSource` |
+
+`PausedNodeFollowsNoEntryPastItsLease` had required ENOENT from calls that started *before* the rename, which only held because their walks waited for the paused node.
+It now requires that of the same calls when they start afterwards.
 
 ## What remains
 

@@ -16,7 +16,11 @@ constexpr uint32_t kMinRequestCount = 16;
 constexpr Duration kMinUnchangedTime = 20ms;
 // For an unchanged directory whose period has just ended.
 constexpr uint32_t kMinRenewalRequestCount = 2;
+// A fetch disturbs the writers as a stat does.
+constexpr uint32_t kMinFetchRequestCount = 24;
+constexpr Duration kFetchInterval = 2s;
 
+Counter fetch_count("fuse.attribute_cache_fetches");
 Counter period_count("fuse.attribute_cache_periods");
 
 }  // namespace
@@ -31,10 +35,10 @@ uint64_t AttributeCache::get_period_id(NodeId id) const {
 
 Duration AttributeCache::grant_timeout(NodeId id, const Attributes& attributes,
                                        uint64_t period_id) {
-  if (!on_period_start || !is_complete(attributes)) {
+  if (!on_period_start) {
     return {};
   }
-  if (period_id == 0 || period_id != get_period_id(id)) {
+  if (period_id == 0 || !is_complete(attributes) || period_id != get_period_id(id)) {
     count_request(id, attributes);
     return {};
   }
@@ -50,6 +54,15 @@ void AttributeCache::count_request(NodeId id, const Attributes& attributes) {
     usage_end_time_ = now + kCountInterval;
   }
   Usage& usage = usages_[id];
+  // No permission check fetches the times of a directory that is only walked through.
+  if (!is_complete(attributes)) {
+    if (++usage.incomplete_count == kMinFetchRequestCount &&
+        now >= directories_[id].next_fetch_time) {
+      directories_[id].next_fetch_time = now + kFetchInterval;
+      tasks_.spawn(fetch_times(attributes.id));
+    }
+    return;
+  }
   if (usage.count == 0 || usage.change_time_ns != attributes.change_time_ns) {
     usage = {attributes.change_time_ns, now};
   }
@@ -68,6 +81,19 @@ void AttributeCache::count_request(NodeId id, const Attributes& attributes) {
   if (Directory& directory = directories_[id]; !directory.has_task && !directory.is_excluded) {
     directory.has_task = usage.has_started_period = true;
     tasks_.spawn(run_period(id, attributes.id));
+  }
+}
+
+void AttributeCache::record_file_lookup(NodeId parent) {
+  if (const auto found = usages_.find(parent); found != usages_.end()) {
+    found->second.incomplete_count = 0;
+  }
+}
+
+Task<> AttributeCache::fetch_times(InodeId inode) {
+  if (!nodes_.find_nodes_of_inode(inode).empty()) {
+    fetch_count.add();
+    std::ignore = co_await file_system_.get_attributes(inode);
   }
 }
 

@@ -42,6 +42,8 @@ class AttributeCache : boost::noncopyable {
   Duration grant_timeout(NodeId id, const Attributes& attributes, uint64_t period_id);
   // Follows a LOOKUP, whose reply ends the timeout of the directory `id`.
   void record_lookup(NodeId id) { usages_.erase(id); }
+  // Follows a LOOKUP in `parent` that has found no directory.
+  void record_file_lookup(NodeId parent);
   // Precedes each reply that has no current link count, size and times of the directory `id`. A
   // stat that has found the cache valid may yet read them from the kernel's inode.
   void insert_cached_fields(NodeId id, fuse_attr& reply) const;
@@ -61,6 +63,7 @@ class AttributeCache : boost::noncopyable {
     bool is_excluded = false;
     bool has_expired = false;  // The latest period was not ended by a change.
     TimePoint end_time = TimePoint::min();
+    TimePoint next_fetch_time;
     std::optional<Attributes> attributes;  // The latest that had a timeout.
   };
   // The GETATTR requests of a directory since its last change or lookup.
@@ -69,9 +72,11 @@ class AttributeCache : boost::noncopyable {
     TimePoint start_time;
     uint32_t count = 0;
     bool has_started_period = false;
+    uint32_t incomplete_count = 0;  // Since the last lookup of a file in it.
   };
 
   void count_request(NodeId id, const Attributes& attributes);
+  Task<> fetch_times(InodeId inode);
   Task<> run_period(NodeId id, InodeId inode);
   Task<> allow_timeouts(NodeId id, AttributePeriod period);
 
