@@ -11,12 +11,15 @@ Counter early_block_count("journal.blocks_home_with_record");
 
 void append_page(RecordEntry& entry, uint64_t volume_id, Bytes& output) {
   const ByteSpan image = *entry.content;
-  const size_t start = output.size();
-  if (entry.base && can_encode_delta(*entry.base, image)) {
-    entry.sectors = append_delta(*entry.base, image, volume_id, output);
-    entry.base.reset();
+  const SharedBytes base = std::move(entry.base);
+  const bool has_base = base && can_encode_delta(*base, image);
+  if (has_base && image.size() <= kSectorBytes) {
     // A short image stays whole, so that it depends on neither the disk nor another record.
-    if (image.size() > kSectorBytes && output.size() - start < image.size()) {
+    entry.sectors = get_sector_mask(0, std::max(base->size(), image.size()));
+  } else if (has_base) {
+    const size_t start = output.size();
+    entry.sectors = append_delta(*base, image, volume_id, output);
+    if (output.size() - start < image.size()) {
       delta_count.add();
       return;
     }

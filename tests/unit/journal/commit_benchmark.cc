@@ -35,6 +35,7 @@ constexpr uint64_t kBucketBytes = 2800;
 constexpr uint64_t kEntryBytes = 50;
 constexpr size_t kMaxConcurrentDeliveryCount = 32;
 constexpr Duration kWarmupTime = 2s;
+constexpr Duration kCooldownTime = 500ms;  // The clients' threads must outlast the last count.
 
 struct Load {
   double delivery_rate = 0;
@@ -59,7 +60,8 @@ class Node {
                                           kDataOffset + expected_count * kBlockBytes));
     const auto journal = (co_await Journal::open(*client, superblock_, slot_, {})).value();
     TaskScope deliveries;
-    for (Instant time = get_time(); time < load_.end_time; time += draw_interval()) {
+    for (Instant time = get_time(); time < load_.end_time + kCooldownTime;
+         time += draw_interval()) {
       co_await sleep_until(time);
       if (deliveries.get_task_count() < kMaxConcurrentDeliveryCount) {
         deliveries.spawn(deliver(*journal, latencies));
