@@ -85,7 +85,7 @@ Counts for one delivery, from `NODE_COUNT=4 PREFILL=20000 bench/counts` and the 
 
 ## Costs and limits
 
-- The array stores each record twice, and the block server's log holds both copies. A log record with two offsets would save that.
+- The array stores each record twice. [Batches](write-batches.md) and [released records](released-records.md) have since removed most of that cost.
 - A checkpoint has a quarter of the ring as headroom instead of three quarters. With a ring of 4 MiB or less, each overwrite of the largest size waits for the checkpoint of the previous one. That was not timed.
 - Damage to *both* copies of the last records is silent if the node or the array also fails within about 100 ms. 8ce94b6 reported any damage to them, and corrected only one byte.
 - Both copies are written at once, so a disk that destroys the neighbors of a sector in a power loss could hit both. The design already assumes atomic sectors.

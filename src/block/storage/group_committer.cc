@@ -1,6 +1,9 @@
 #include "block/storage/group_committer.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <future>
 
@@ -11,6 +14,25 @@ namespace {
 
 Counter commit_counter("block.storage.commits");
 Counter commit_time_counter("block.storage.commit_microseconds");
+
+// The first version of struct sched_attr, whose kernel header conflicts with glibc 2.36.
+struct SchedulerAttributes {
+  uint32_t size = sizeof(SchedulerAttributes);
+  uint32_t policy = sched_getscheduler(0);
+  uint64_t flags = 0;
+  int32_t nice = getpriority(PRIO_PROCESS, 0);
+  uint32_t priority = 0;
+  uint64_t runtime_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
+
+// A commit sleeps several times, and all writers wait whenever it then finds the CPUs busy. From
+// Linux 6.12, a thread with a short slice preempts others when it wakes, and gets no larger share.
+void request_short_time_slice() {
+  const SchedulerAttributes attributes{.runtime_ns = 100'000};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 }  // namespace
 
@@ -78,6 +100,7 @@ bool GroupCommitter::wait_for_request(std::unique_lock<std::mutex>& lock) {
 void GroupCommitter::run_commits() {
   prctl(PR_SET_NAME, "block-commit");
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would lengthen every interval.
+  request_short_time_slice();
   std::vector<Callback> callbacks;
   while (true) {
     std::unique_lock lock(mutex_);
