@@ -1,6 +1,6 @@
 # Transactions that do not wait
 
-> Not in the product. This describes the [unreleased rewrite](README.md).
+> This describes the [unreleased rewrite](README.md). The product has [a later design](../transaction-core.md).
 
 ## The problem
 

@@ -207,27 +207,19 @@ Status parse_mounts_per_node(std::string_view text, Settings& settings) {
 }
 
 const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
-    {"bulk_connection", &OptimizationOptions::disables_bulk_connection},
     {"contention_split", &OptimizationOptions::disables_contention_split},
     {"cpu_placement", &OptimizationOptions::disables_cpu_placement},
     {"deferred_return", &OptimizationOptions::disables_deferred_return},
     {"directory_cache", &OptimizationOptions::disables_directory_cache},
     {"early_create_reply", &OptimizationOptions::disables_early_create_reply},
-    {"exclusive_grant", &OptimizationOptions::disables_exclusive_grant},
-    {"flushless_handoff", &OptimizationOptions::disables_flushless_handoff},
-    {"name_visibility", &OptimizationOptions::disables_name_visibility},
     {"listing_pacing", &OptimizationOptions::disables_listing_pacing},
     {"orphan_batching", &OptimizationOptions::disables_orphan_batching},
     {"prefetch", &OptimizationOptions::disables_prefetch},
-    {"prompt_return", &OptimizationOptions::disables_prompt_return},
-    {"read_ahead", &OptimizationOptions::disables_read_ahead},
     {"rename_prediction", &OptimizationOptions::disables_rename_prediction},
     {"server_priority", &OptimizationOptions::disables_server_priority},
     {"rename_absorption", &OptimizationOptions::disables_rename_absorption},
     {"snapshot_listing", &OptimizationOptions::disables_snapshot_listing},
-    {"spare_cpu_polling", &OptimizationOptions::disables_spare_cpu_polling},
-    {"streamed_writes", &OptimizationOptions::disables_streamed_writes},
-    {"value_block", &OptimizationOptions::disables_value_block}};
+    {"spare_cpu_polling", &OptimizationOptions::disables_spare_cpu_polling}};
 
 Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
   settings.optimizations = {};

@@ -197,8 +197,6 @@ class LockClient {
   struct Options {
     // Limit on locks cached in a mode above kReference; the least recently used are returned.
     size_t max_cached_locks = 16384;
-    // Without value blocks, the next holder reads the page from the disk.
-    bool sends_values = true;
   };
 
   static std::unique_ptr<LockClient> create(Network& network, const ClusterConfig& config,

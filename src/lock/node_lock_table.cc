@@ -216,9 +216,8 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
   // The value of an evicted lock is usually cold, and one under a notice is about to be freed.
   // Either would only displace a hot value from the server.
   const bool is_value_useful =
-      options_.sends_values &&
-      (entry.is_revoked() || entry.returns_when_idle ||
-       (entry.is_evicted && owner_.is_evicted_value_useful(entry.resource, entry.cache)));
+      entry.is_revoked() || entry.returns_when_idle ||
+      (entry.is_evicted && owner_.is_evicted_value_useful(entry.resource, entry.cache));
   ByteSpan value;
   // The check also records the version of a value that is not sent.
   const bool has_valid_value = covers_value(entry.mode) && entry.cache.value &&

@@ -17,8 +17,7 @@ constexpr uint64_t kMaxReadBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxWriteBytes = kMebibyte;
 
 BlockDevice& choose_device(BufferContext& session, const BlockAddresses& addresses) {
-  return addresses.size() * kBlockBytes > kMaxMainTransferBytes &&
-                 !session.options.optimizations.disables_bulk_connection
+  return addresses.size() * kBlockBytes > kMaxMainTransferBytes
              ? session.bulk_connection.get_device()
              : *session.device;
 }
@@ -124,8 +123,7 @@ Task<> write_file_blocks_durably(BufferContext& session, const BlockAddresses& a
   BlockDevice& device = choose_device(session, addresses);
   TaskScope scope;
   for_each_request(addresses, kMaxWriteBytes, [&](size_t index, size_t count) {
-    const bool is_streamed = count * kBlockBytes > kMaxMainTransferBytes &&
-                             !session.options.optimizations.disables_streamed_writes;
+    const bool is_streamed = count * kBlockBytes > kMaxMainTransferBytes;
     scope.spawn(write_run(device, addresses[index],
                           blocks.subspan(index * kBlockBytes, count * kBlockBytes),
                           is_streamed ? Durability::kStreamed : Durability::kDurable));

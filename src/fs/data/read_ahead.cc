@@ -33,7 +33,7 @@ Result<Bytes> ReadAhead::read_data(Transaction& transaction, const Inode& inode,
            stream.data_change_count == inode.data_change_count;
   });
   std::list<ReadStream> current;
-  if (found != streams_.end() && !session.node.options.optimizations.disables_read_ahead) {
+  if (found != streams_.end()) {
     TRY(request_ranges(transaction, inode, *found, length));
     current.splice(current.end(), streams_, found);
   } else if (offset + length < inode.size) {

@@ -54,11 +54,14 @@ uint16_t update_contention(Transaction& transaction, DirectoryView& node) {
 }
 
 Result<Directory> Directory::open(Transaction& transaction, InodeId id) {
-  if (!id.is_directory) {
-    return make_error(ENOTDIR);
+  Result<Directory> directory(tl::in_place, transaction);
+  if (Status status = id.is_directory
+                          ? load_inode_into(transaction, id, LockMode::kShared, directory->inode)
+                          : make_error(ENOTDIR);
+      !status) {
+    directory = tl::unexpected(std::move(status.error()));
   }
-  Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
-  return Directory(transaction, std::move(inode));
+  return directory;
 }
 
 bool Directory::owns_page(const DirectoryFields& fields) const {
@@ -68,16 +71,14 @@ bool Directory::owns_page(const DirectoryFields& fields) const {
 Result<std::optional<DirectoryView>> Directory::try_read_node(ResourceId resource,
                                                               DirectoryRole role,
                                                               LockMode mode) const {
-  TRY(transaction_->acquire_lock(resource, mode));
   const auto page = DirectoryView::decode(
-      TRY(transaction_->read_image(resource, get_resource_address(resource), kBlockBytes)),
-      resource);
+      TRY(transaction_->read_locked_image(resource, mode, kBlockBytes)), resource);
   return page && page->role == role && owns_page(*page) && has_valid_shape(*page) ? page
                                                                                   : std::nullopt;
 }
 
-Result<DirectoryView> Directory::read_node(ResourceId resource, DirectoryRole role,
-                                           LockMode mode) const {
+[[gnu::flatten]] Result<DirectoryView> Directory::read_node(ResourceId resource, DirectoryRole role,
+                                                            LockMode mode) const {
   const auto node = TRY(try_read_node(resource, role, mode));
   if (!node) {
     return report_corrupt_page(get_resource_address(resource));
@@ -103,8 +104,8 @@ Status Directory::request_indexes(std::span<const DirectoryChild> children) cons
   Status status;
   for (const DirectoryChild& child : children) {
     const ResourceId resource = get_child_resource(child);
-    if (child.is_index && (!transaction_->acquire_lock(resource, LockMode::kShared) ||
-                           !transaction_->read_image(resource, child.address, kBlockBytes))) {
+    if (child.is_index &&
+        !transaction_->read_locked_image(resource, LockMode::kShared, kBlockBytes)) {
       status = make_error(kRestart);
     }
   }

@@ -39,6 +39,8 @@ class Directory {
  public:
   // Locks the inode shared. Fails with ENOTDIR for another type.
   static Result<Directory> open(Transaction& transaction, InodeId id);
+  // The caller loads `inode`.
+  explicit Directory(Transaction& transaction) : transaction_(&transaction) {}
   Directory(Transaction& transaction, Inode locked_inode)
       : inode(std::move(locked_inode)), transaction_(&transaction) {}
 

@@ -29,8 +29,8 @@ Result<EntryPosition> DirectoryView::find_position(HashedName name) const {
   return *position;
 }
 
-Bytes DirectoryView::encode(size_t added_bytes) const {
-  Bytes image;
+Bytes DirectoryView::encode(Transaction& transaction, size_t added_bytes) const {
+  Bytes image = transaction.take_image_buffer();
   image.reserve(kItemsOffset + items.size() + added_bytes);
   append_struct(image, PageHeader{.type = DirectoryPage::kType});
   append_struct<DirectoryFields>(image, *this);
@@ -39,7 +39,7 @@ Bytes DirectoryView::encode(size_t added_bytes) const {
 }
 
 void DirectoryView::store_page(Transaction& transaction) const {
-  transaction.write_image(resource, get_address(), encode());
+  transaction.write_image(resource, get_address(), encode(transaction));
 }
 
 void DirectoryNode::store_page(Transaction& transaction) const {

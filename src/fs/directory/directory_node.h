@@ -24,7 +24,7 @@ struct DirectoryView : DirectoryFields {
   }
   Result<EntryPosition> find_position(HashedName name) const;
   // Returns an unsealed image, with capacity for `added_bytes` more.
-  Bytes encode(size_t added_bytes = 0) const;
+  Bytes encode(Transaction& transaction, size_t added_bytes = 0) const;
   // Stores the changed fields. That invalidates `items`.
   void store_page(Transaction& transaction) const;
 };

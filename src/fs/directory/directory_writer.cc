@@ -75,7 +75,7 @@ Status set_directory_entry(const Directory& directory, HashedName name,
           [&session, id, hash] { schedule_bucket_merge(session, id, hash); });
     }
   }
-  Bytes image = bucket.encode(added_bytes);
+  Bytes image = bucket.encode(transaction, added_bytes);
   if (target) {
     store_entry(image, bucket.items.size(), position,
                 {hash, target->inode_address, target->type, name.text});

@@ -15,15 +15,10 @@ bool decode_inode(ByteSpan image, InodeId id, Inode& inode) {
 }
 
 Result<ByteSpan> read_inode_image(Transaction& transaction, InodeId id, LockMode mode) {
-  const ResourceId resource = get_inode_resource(id);
-  TRY(transaction.acquire_lock(resource, mode));
-  return transaction.read_image(resource, get_inode_address(id), kSectorBytes);
+  return transaction.read_locked_image(get_inode_resource(id), mode, kSectorBytes);
 }
 
-Status load_acls(Transaction& transaction, Inode& inode) {
-  if ((inode.flags & kInodeFlagHasAcl) == 0) {
-    return {};
-  }
+[[gnu::noinline]] Status load_acls(Transaction& transaction, Inode& inode) {
   const Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   extract_acls(inode, xattrs);
   return {};
@@ -49,7 +44,7 @@ Status read_inode(Transaction& transaction, InodeId id, LockMode mode, Inode& in
     if (inode.link_count == 0 && inode.change_time_ns == kFreeingChangeTimeNs) {
       return report_freed_inode(node, id);
     }
-    return load_acls(transaction, inode);
+    return (inode.flags & kInodeFlagHasAcl) != 0 ? load_acls(transaction, inode) : Status();
   }
   // A freed inode's chunk may since hold anything. That needs a lost or missing reference.
   const bool is_protected =
@@ -66,7 +61,7 @@ Status read_linked_inode(Transaction& transaction, InodeId id, LockMode mode, In
       !is_valid_inode(transaction.get_session().superblock, inode)) {
     return report_corrupt_page(get_inode_address(id));
   }
-  return load_acls(transaction, inode);
+  return (inode.flags & kInodeFlagHasAcl) != 0 ? load_acls(transaction, inode) : Status();
 }
 
 // Decodes into the caller's result, because an Inode is expensive to move.
@@ -83,6 +78,10 @@ template <auto kRead>
 
 Result<Inode> load_inode(Transaction& transaction, InodeId id, LockMode mode) {
   return load_in_place<read_inode>(transaction, id, mode);
+}
+
+Status load_inode_into(Transaction& transaction, InodeId id, LockMode mode, Inode& inode) {
+  return read_inode(transaction, id, mode, inode);
 }
 
 Result<Inode> load_linked_inode(Transaction& transaction, uint64_t address, bool is_directory,

@@ -57,9 +57,6 @@ Task<> Session::write_back(ResourceId resource) {
     handoff_flush_count.add();
   }
   co_await journal->write_home(resource);
-  if (node.options.optimizations.disables_flushless_handoff) {
-    co_await flush_array(*this);
-  }
 }
 
 Task<> Session::wait_until_durable(uint64_t sequence) {

@@ -54,7 +54,6 @@ Task<Error> wait_for_expulsion(ViewTracker& views, Registration admission) {
 
 SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
     : SessionProvider(std::move(options)), network_(network) {
-  node_.options.locks.sends_values = !node_.options.optimizations.disables_value_block;
   if (RestartRecorder* const recorder = node_.options.restart_recorder) {
     node_.options.journal.on_record_durable =
         std::bind_front(&RestartRecorder::record_journal_tail, recorder);

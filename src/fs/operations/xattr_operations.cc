@@ -118,6 +118,9 @@ Result<std::string> get_inode_xattr(Transaction& transaction, const Credentials&
   } else if (S_ISLNK(inode.mode)) {
     return make_error(EOPNOTSUPP);
   }
+  if (inode.xattr_address == 0) {
+    return make_error(ENODATA);
+  }
   Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   const auto found = xattrs.find(name);
   if (found == xattrs.end()) {

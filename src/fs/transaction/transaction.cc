@@ -144,8 +144,12 @@ void Transaction::run_before_commit(Task<> task) {
 }
 
 Transaction::HeldLock* Transaction::find_lock(ResourceId resource) {
-  const auto found = std::ranges::find(locks_, resource, &HeldLock::resource);
-  return found == locks_.end() ? nullptr : &*found;
+  for (HeldLock& held : locks_) {
+    if (held.resource == resource) {
+      return &held;
+    }
+  }
+  return nullptr;
 }
 
 const LockGuard& Transaction::get_guard(ResourceId resource) {
@@ -155,13 +159,18 @@ const LockGuard& Transaction::get_guard(ResourceId resource) {
 }
 
 void Transaction::expect_update(ResourceId resource) const {
-  if (!session_.node.options.optimizations.disables_exclusive_grant) {
-    session_.locks->prefetch_for_update(resource);
-  }
+  session_.locks->prefetch_for_update(resource);
 }
 
 Status Transaction::acquire_lock(ResourceId resource, LockMode mode) {
-  if (HeldLock* held = find_lock(resource)) {
+  HeldLock* held = nullptr;
+  return try_lock(resource, mode, held);
+}
+
+[[gnu::always_inline]] inline Status Transaction::try_lock(ResourceId resource, LockMode mode,
+                                                           HeldLock*& held) {
+  held = find_lock(resource);
+  if (held != nullptr) {
     if (held->mode != mode && held->mode != LockMode::kExclusive) {
       CHECK(mode == LockMode::kExclusive);
       held->mode = mode;
@@ -175,7 +184,10 @@ Status Transaction::acquire_lock(ResourceId resource, LockMode mode) {
     return make_error(kAbsorbed);
   }
   if (LockGuard guard = session_.locks->try_acquire(resource, mode)) {
-    locks_.push_back({resource, mode, std::move(guard)});
+    held = &locks_.emplace_back();
+    held->resource = resource;
+    held->mode = mode;
+    held->guard = std::move(guard);
     return {};
   }
   if (is_absorbable && !has_missing_lock_) {
@@ -198,7 +210,9 @@ void Transaction::release_locks() {
 }
 
 void Transaction::clear_locked_state() {
-  pinned_pages_.clear();
+  if (!pinned_pages_.empty()) {
+    pinned_pages_.clear();
+  }
   states_.clear();
   absorbed_bucket_ = 0;
 }
@@ -238,9 +252,8 @@ std::span<Transaction::HeldLock> Transaction::begin_lock_waits() {
     return {};
   }
   std::ranges::sort(locks_, {}, &HeldLock::resource);
-  const std::span<HeldLock> all_locks(locks_.data(), locks_.size());
-  const std::span<HeldLock> awaited(std::ranges::find_if_not(all_locks, &HeldLock::is_held),
-                                    all_locks.end());
+  const std::span<HeldLock> awaited(std::ranges::find_if_not(locks_, &HeldLock::is_held),
+                                    locks_.end());
   bool has_released_lock = false;
   for (HeldLock& held : awaited) {
     if (!held.guard && &held != &awaited.front() && !is_retryable(held)) {
@@ -271,12 +284,6 @@ bool Transaction::accept_guard(HeldLock& held, LockGuard guard) {
   return false;
 }
 
-void Transaction::depend_on_name_only(NameKey name) {
-  if (!session_.node.options.optimizations.disables_name_visibility) {
-    sole_name_ = name;
-  }
-}
-
 void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes image) {
   const HeldLock* held = find_lock(owner);
   if (held == nullptr) {
@@ -293,17 +300,34 @@ void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes im
   cache.pages[address] = std::move(image);
 }
 
+void Transaction::depend_on_pages(ResourceId owner, const LockCache& cache) {
+  if (!sole_name_ || !is_directory_page(owner)) {
+    depend_on_record(cache.visible_sequence);
+  } else if (!is_bug_planted(PlantedBug::kShowUndurableName)) {
+    depend_on_record(session_.hidden_name_changes.get_sequence(*sole_name_));
+  }
+}
+
+Result<ByteSpan> Transaction::read_locked_image(ResourceId resource, LockMode mode,
+                                                uint64_t page_bytes) {
+  HeldLock* held = nullptr;
+  TRY(try_lock(resource, mode, held));
+  const uint64_t address = get_resource_address(resource);
+  const LockCache& cache = held->guard.get_cache();
+  if (!cache.value || std::ranges::find(pages_, address, &BufferedPage::address) != pages_.end()) {
+    return read_image(resource, address, page_bytes);
+  }
+  depend_on_pages(resource, cache);
+  return record_version(*cache.value);
+}
+
 Result<ByteSpan> Transaction::read_image(ResourceId owner, uint64_t address, uint64_t page_bytes) {
   if (const auto buffered = std::ranges::find(pages_, address, &BufferedPage::address);
       buffered != pages_.end()) {
     return buffered->image;
   }
   const LockCache& cache = get_guard(owner).get_cache();
-  if (!sole_name_ || !is_directory_page(owner)) {
-    depend_on_record(cache.visible_sequence);
-  } else if (!is_bug_planted(PlantedBug::kShowUndurableName)) {
-    depend_on_record(session_.hidden_name_changes.get_sequence(*sole_name_));
-  }
+  depend_on_pages(owner, cache);
   if (address == get_resource_address(owner)) {
     if (cache.value) {
       return record_version(*cache.value);
@@ -526,7 +550,7 @@ bool Transaction::try_commit(Completion& completion) {
     completion.reference.emplace(session_.node.references, *referenced_inode_);
   }
   for (const HeldLock& held : locks_) {
-    if (held.returns_after_commit && !session_.node.options.optimizations.disables_prompt_return) {
+    if (held.returns_after_commit) {
       return_lock(held);
     }
   }
@@ -650,7 +674,7 @@ void Transaction::end_restart() {
   retryable_resources_.clear();
 }
 
-void Transaction::reset() {
+[[gnu::flatten]] void Transaction::reset() {
   end_restart();
   release_locks();
   discard_changes();

@@ -140,6 +140,8 @@ class Transaction : public TransactionAnnotations {
   // Returns the image of a page under the held lock `owner`, or no bytes if the page is invalid.
   // The view is valid until the body changes that page or returns.
   Result<ByteSpan> read_image(ResourceId owner, uint64_t address, uint64_t page_bytes);
+  // acquire_lock, and then read_image for the page that `resource` names.
+  Result<ByteSpan> read_locked_image(ResourceId resource, LockMode mode, uint64_t page_bytes);
   // Bounds the memory of a long scan, and invalidates all views.
   void unpin_pages() { pinned_pages_.clear(); }
 
@@ -186,7 +188,7 @@ class Transaction : public TransactionAnnotations {
   void record_name_change(NameKey name) { changed_names_.push_back(name); }
   // The result depends on `name` and on nothing else in any directory's pages. It then does not
   // wait for the records that have changed other names in those pages.
-  void depend_on_name_only(NameKey name);
+  void depend_on_name_only(NameKey name) { sole_name_ = name; }
   // Returns the lock to its server after a successful commit, once its pages are home. If no
   // other node is likely to need it soon, `may_defer` lets both steps share later packets.
   void return_after_commit(ResourceId resource, bool may_defer = false) {
@@ -241,6 +243,8 @@ class Transaction : public TransactionAnnotations {
   ~Transaction();
 
   HeldLock* find_lock(ResourceId resource);
+  // Sets `held` unless it fails.
+  Status try_lock(ResourceId resource, LockMode mode, HeldLock*& held);
   tl::unexpected<Error> add_missing_lock(ResourceId resource, LockMode mode);
   void release_locks();
   // Forgets what is valid only while the transaction keeps all its locks.
@@ -260,6 +264,7 @@ class Transaction : public TransactionAnnotations {
   Task<Status> read_requested_pages();
   Task<Status> read_from_disk(PageRequest request);
   ByteSpan record_version(ByteSpan image);
+  void depend_on_pages(ResourceId owner, const LockCache& cache);
   void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
@@ -283,7 +288,7 @@ class Transaction : public TransactionAnnotations {
 
   Ledger* ledger_;
   const Credentials* reported_caller_ = nullptr;
-  boost::container::small_vector<HeldLock, 8> locks_;
+  std::vector<HeldLock> locks_;
   // What the current run of the body has requested.
   bool has_missing_lock_ = false;
   boost::container::small_vector<ResourceId, 2> retryable_resources_;
