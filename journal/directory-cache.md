@@ -2,13 +2,13 @@
 
 ## Problem
 
-Since [bug 41](bugs/41-path-leads-to-other-directory.md) every reply had timeout 0. Each component of a path then costs a GETATTR and a LOOKUP, and a
+Since [bug 41](bugs/41-cached-entry-wrong-directory.md) every reply had timeout 0. Each component of a path then costs a GETATTR and a LOOKUP, and a
 delivery walks three paths: 22 requests into a top-level directory, and 40 into `domain/user/Maildir`. A prototype with an incoherent cache
 raised 64 nodes from 12,900 to 19,000 deliveries a second. [The first cache](directory-entries.md) had failed in three ways:
 
 - A cached entry answered a lookup of the helper that follows a move, which then moved the wrong dentry (41).
 - A timeout starts when its caller runs again, so the node cannot wait it out without knowing when that was.
-- A LOOKUP's incomplete attributes reached `stat`, and a cached ACL outlived the lease ([58](bugs/58-wrong-directory-attributes.md)).
+- A LOOKUP's incomplete attributes reached `stat`, and a cached ACL outlived the lease ([58](bugs/58-directory-attributes-and-acls.md)).
 
 ## Result
 
@@ -77,6 +77,8 @@ The notifier process, which already drops the pages of a paused node, invalidate
 A period starts after 16 GETATTRs with one ctime and no LOOKUP.
 
 - **ACLs** are cached during a period, so another user's walk needs no GETXATTR there. Elsewhere each permission check drops them anyway (`fuse_perm_getattr`), so no more can be saved.
+  The exception is the mount's root. The kernel creates its inode before INIT, and so with `ACL_DONT_CACHE` (`fuse_init_inode`, 6.12). On 7.3 another user's delivery took 19.5 requests with 3.05 GETXATTRs.
+  Mounting a subdirectory of a hidden root would save them, and was not built.
 - **A `stat` can read the kernel's inode after it has found the cache valid**, and after a LOOKUP has overwritten it. Replies without times and link count
   therefore carry the last cached ones.
 - **A period needs the root page, which no permission check fetches.** At first the helper's lookups did that by accident. Once lookups could go straight to their bucket,
@@ -92,6 +94,18 @@ A period starts after 16 GETATTRs with one ctime and no LOOKUP.
 | The nodes that a RENAME or RMDIR has looked up | The thread's last lookups being of this call | They are ignored if another node of that name has had a timeout |
 | Deferred lookup errors | The next GETATTR | They end the period, and prevent a new one |
 | `WalkBarrier` | A GETATTR of the parent | The first rename with a mount below it excludes both parents for good, and waits 2 s if they were cached, which is the barrier's own limit |
+
+## The test for a permission check
+
+It still reads procfs six times for a delivery into directories that several nodes change, which was 4.3% of the node's samples: 2.5% in `proc_pid_syscall`, half of that formatting, and the rest in `pread`.
+The cache removes only the checks of their ancestors. [The earlier ideas](kernel-permissions.md#reading-procfs-less-often) and these were rejected by reading the kernel:
+
+| Idea | Reason |
+| --- | --- |
+| Give the first check of a call a timeout | Another thread's `stat` would read its incomplete times |
+| Invalidate only the atime, by a READDIR, so that `stat` asks and a check does not | Each create and rename needs a new reply, which validates the atime until that READDIR |
+| Infer a rename's last check from the one before | It saves one read of six, and a security module can end the call between them |
+| A BPF program on `fuse_getattr` that marks the threads in `stat` | It would make the test free and exact, but needs BTF, libbpf and a kernel function's name. Not built |
 
 ## Tests
 
@@ -112,6 +126,8 @@ It now requires that of the same calls when they start afterwards.
 ## What remains
 
 - If the notifier is frozen together with the node, as by a cgroup freezer, a cached directory's ACL stays readable through a descriptor past the lease. Attributes still end by their timeout, unless that started late.
+  That concerns only a declared `continuous`, and the manual says so. Answering a permission check's GETXATTR with EAGAIN would close the first case, because `acl_permission_check` then uses the mode
+  and caches nothing. It was not built: it costs a request and a procfs read for each component, and leaves the second.
 - Like the walk barrier, the guard gives a thread that has sent no request 2 s from its use of a cache to its first lookup.
 - A rename of a cached source onto a known directory is not restarted, because that would detach mounts.
 - A helper of a killed process that has its reply must run before the next process has joined, which takes a lease.

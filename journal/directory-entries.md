@@ -1,5 +1,7 @@
 # Cached directory entries
 
+This cache was removed for bug 41. [directory-cache.md](directory-cache.md) describes its successor.
+
 ## Problem
 
 With entry timeout 0 the kernel looks up every component of every path. That was 6 of a delivery's 14

@@ -48,3 +48,7 @@ pauses. None of about 54,000 renames failed. Unidentified callers showed `113-un
 `BusyDirectoryTest` keeps every check of a result that its `EntryCacheTest` counterpart had. The deleted tests
 and the counter that `history.EachFaultType` no longer requires concerned only the cache.
 `CrossedRenamesOfDirectoriesFinish` no longer made sure that both mounts knew all paths, and now does again.
+
+## The second cache
+
+Directories are cached again, by [another protocol](../directory-cache.md). `BusyDirectoryTest` now requires that its paths resolve under `RESOLVE_CACHED`.

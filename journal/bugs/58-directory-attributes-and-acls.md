@@ -82,3 +82,5 @@ out a pause. The broadcast of ACL changes is deleted ([experiments/acl_broadcast
   `lseek` failed within a second (`SeekFollowsRemoteTruncationsWhileTheAclIsBeingRead`). The reply now waits for that helper too.
 
 `KernelPermissionsTest.DescriptorHasNoOldAclOnAPausedNode` got both an old ACL and an old "no ACL" on 8ce94b6. The tests of 110 pass.
+
+The [directory cache](../directory-cache.md#attributes) does so. The notifier process invalidates for a paused node.

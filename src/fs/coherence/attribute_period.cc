@@ -35,7 +35,8 @@ Task<> run_period(CoherenceContext& session, InodeId directory, const AttributeP
   TaskScope watchers;
   watchers.spawn(close_when_contended(period, inode_guard));
   const ResourceId root = (co_await period.run(find_root_resource(session, directory))).value_or(0);
-  if (root == 0 || !(root_guard = session.locks->try_acquire(root, LockMode::kShared))) {
+  root_guard = root != 0 ? session.locks->try_acquire(root, LockMode::kShared) : LockGuard();
+  if (!root_guard) {
     co_return;
   }
   watchers.spawn(close_when_contended(period, root_guard));
