@@ -153,7 +153,7 @@ Task<Status> FuseSession::serve_requests() {
       // The coroutines that the handler has woken run before the next read.
       if (++served_count % kMaxRequestsBetweenPolls == 0) {
         co_await sleep_for(Duration::zero());
-      } else {
+      } else if (loop_.has_ready_coroutines()) {
         co_await YieldAwaiter();
       }
     } else if (error == EAGAIN) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/range/iterator_range_core.hpp>
 
+#include "base/checksum.h"
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -16,6 +17,10 @@ constexpr size_t kMaxOtherEntryCount = 16;
 Counter removed_node_count("fuse.removed_nodes");
 
 }  // namespace
+
+size_t hash_value(const EntryName& entry) {
+  return compute_checksum(as_byte_span(entry.name), entry.parent);
+}
 
 NodeTable::NodeTable(InodeId root, NodeId first_id)
     : root_(&*nodes_.insert({.id = kRootNodeId, .inode = root}).first),

@@ -49,9 +49,7 @@ struct EntryName {
 
   bool operator==(const EntryName&) const = default;
 
-  friend size_t hash_value(const EntryName& entry) {
-    return std::hash<std::string_view>()(entry.name) + entry.parent;
-  }
+  friend size_t hash_value(const EntryName& entry);
 };
 
 struct KernelNode {

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <charconv>
 #include <csignal>
+#include <cstring>
 #include <sstream>
 
 #include "base/counter.h"
@@ -151,13 +152,17 @@ std::optional<SystemCallRegisters> parse_system_call_registers(std::string_view 
 }
 
 std::optional<int64_t> parse_system_call_number(std::string_view text) {
-  constexpr size_t kMax32BitFieldBytes = std::string_view(" 0xffffffff").size();
+  constexpr ptrdiff_t kMax32BitFieldBytes = std::string_view(" 0xffffffff").size();
   int64_t number = -1;
   std::from_chars(text.begin(), text.end(), number);
-  const size_t stack_pointer_end = text.rfind(' ');
-  const size_t stack_pointer_start = text.rfind(' ', stack_pointer_end - 1);
-  const bool is_known = number >= 0 && !text.ends_with(" 0x0\n") &&
-                        stack_pointer_end - stack_pointer_start > kMax32BitFieldBytes;
+  // The text ends with the stack pointer and the program counter.
+  const auto find_last_space = [&](const char* end) {
+    return static_cast<const char*>(memrchr(text.data(), ' ', end - text.data()));
+  };
+  const char* const end = find_last_space(text.end());
+  const char* const start = end != nullptr ? find_last_space(end) : nullptr;
+  const bool is_known = number >= 0 && start != nullptr && !text.ends_with(" 0x0\n") &&
+                        end - start > kMax32BitFieldBytes;
   return is_known ? std::optional(number) : std::nullopt;
 }
 

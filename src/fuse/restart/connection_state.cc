@@ -1,7 +1,9 @@
 #include "fuse/restart/connection_state.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -25,6 +27,18 @@ constexpr uint64_t kInterruptBit = 1;
 bool is_request_waiting(int device, uint64_t request_id) {
   const fuse_out_header reply{sizeof(reply), -EAGAIN, request_id | kInterruptBit};
   return write(device, &reply, sizeof(reply)) >= 0 || errno != ENOENT;
+}
+
+// The kernel pins the page of each part separately, so a short reply is sent as one. `syscall`
+// avoids the two atomic operations with which glibc makes a call a cancellation point.
+bool write_message(int device, fuse_out_header header, ByteSpan body) {
+  if (std::array<uint8_t, 256> message; header.len <= message.size()) {
+    std::ranges::copy(body, std::ranges::copy(get_struct_bytes(header), message.begin()).out);
+    return syscall(SYS_write, device, message.data(), size_t{header.len}) >= 0;
+  }
+  const iovec parts[] = {{&header, sizeof(header)},
+                         {const_cast<uint8_t*>(body.data()), body.size()}};
+  return writev(device, parts, std::size(parts)) >= 0;
 }
 
 uint64_t get_request_id(const RequestRecord* request) { return request->header.unique; }
@@ -191,7 +205,7 @@ ReceivedRequest ConnectionState::read_request(int device) {
   order_stores();
   fields_->is_reading = true;
   ReceivedRequest request{
-      buffer.first(std::max<ssize_t>(read(device, buffer.data(), buffer.size()), 0))};
+      buffer.first(std::max<ssize_t>(syscall(SYS_read, device, buffer.data(), buffer.size()), 0))};
   if (!request.message.empty() && record_effects(request.message)) {
     request.record = add_request(request.message);
     request.stored_message = request.record != nullptr ? get_message(*request.record) : ByteSpan();
@@ -276,10 +290,8 @@ bool ConnectionState::write_reply(int device, uint64_t request_id, RequestRecord
   if (record != nullptr && !body.empty()) {
     record_reply(*record, body);
   }
-  fuse_out_header header{static_cast<uint32_t>(sizeof(header) + body.size()), -error, request_id};
-  const iovec parts[] = {{&header, sizeof(header)},
-                         {const_cast<uint8_t*>(body.data()), body.size()}};
-  const bool is_accepted = writev(device, parts, std::size(parts)) >= 0;
+  const auto byte_count = static_cast<uint32_t>(sizeof(fuse_out_header) + body.size());
+  const bool is_accepted = write_message(device, {byte_count, -error, request_id}, body);
   if (!is_accepted && record != nullptr) {
     undo_reply(*record);
   }
