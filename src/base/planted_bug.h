@@ -32,6 +32,8 @@ enum class PlantedBug {
   kSkipDataVerification,
   kKeepChecksumOfZeroedBlock,
   kOmitRecordMirror,
+  kApplyDeltasAcrossGap,
+  kForgetChangedSectors,
   kKeepStagedOrphan,
   kKeepCachedEntries,
   kKeepCachedAttributes,

@@ -575,7 +575,7 @@ Task<Result<std::unique_ptr<Journal>>> Journal::open(BlockDevice& device,
                        .has_mirrors = 1,
                        .earlier_outcomes = previous.earlier_outcomes};
   if (previous.journal_id != options.own_previous_id) {
-    std::shift_right(header.earlier_outcomes.begin(), header.earlier_outcomes.end(), 1);
+    std::ranges::rotate(header.earlier_outcomes, header.earlier_outcomes.end() - 1);
     header.earlier_outcomes.front() = {previous.journal_id, previous.last_sequence};
   }
   // A failure must not keep the node from reading.

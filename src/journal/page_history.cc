@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -52,7 +53,8 @@ Change PageHistory::rebuild_last_image(ByteSpan disk_page, uint64_t volume_id) c
   }
   size_t first_index = deltas_.size() - 1;
   while (first_index > 0 &&
-         get_base_version(*deltas_[first_index].bytes) == deltas_[first_index - 1].get_version()) {
+         (get_base_version(*deltas_[first_index].bytes) == deltas_[first_index - 1].get_version() ||
+          is_bug_planted(PlantedBug::kApplyDeltasAcrossGap))) {
     --first_index;
   }
   gap_count.add(first_index > 0 ? 1 : 0);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "base/planted_bug.h"
 #include "format/page.h"
 #include "journal/batch_io.h"
 
@@ -87,7 +88,9 @@ void WriteBack::add_ready(HomeUpdate update) {
     ready_owners_.push_back(owner);
   }
   if (dirty.ready_index < updates.size() && updates[dirty.ready_index].address == update.address) {
-    update.sectors |= updates[dirty.ready_index].sectors;
+    if (!is_bug_planted(PlantedBug::kForgetChangedSectors)) {
+      update.sectors |= updates[dirty.ready_index].sectors;
+    }
     updates[dirty.ready_index] = std::move(update);
   } else {
     dirty.ready_index = updates.size();

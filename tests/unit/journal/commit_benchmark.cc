@@ -218,6 +218,7 @@ void run_benchmark(const std::filesystem::path& image_path, Load load, Duration 
 }  // namespace
 }  // namespace tandemfs
 
+// NOLINTNEXTLINE(bugprone-exception-escape): an exception ends the program with its message.
 int main(int argc, char** argv) {
   using namespace tandemfs;
   const auto parse_argument = [&](int index) {
@@ -228,7 +229,7 @@ int main(int argc, char** argv) {
   const Status status =
       load.delivery_rate * double(seconds) > 0 && load.commit_count > 0 &&
               load.delivery_rate * double(seconds + 2) <= 3e6
-          ? create_image_file(argv[1], 2 * kNodeCount * kNodeRangeBytes)
+          ? create_image_file(argv[1], 2 * kNodeRangeBytes * kNodeCount)
           : make_error(EINVAL,
                        "expected NEW_IMAGE DELIVERY_RATE COMMITS_PER_DELIVERY SECONDS, with at "
                        "most 3 million deliveries");

@@ -328,7 +328,8 @@ TEST(CrashTest, RecoveryLeavesExactlyTheRecordsThatItReports) {
 TEST(CrashTest, DetectsPlantedBugs) {
   for (const PlantedBug bug :
        {PlantedBug::kAcknowledgeBeforeFlush, PlantedBug::kReplayIgnoresVersion,
-        PlantedBug::kTrimJournalBeforeFlush, PlantedBug::kOmitRecordMirror}) {
+        PlantedBug::kTrimJournalBeforeFlush, PlantedBug::kOmitRecordMirror,
+        PlantedBug::kApplyDeltasAcrossGap, PlantedBug::kForgetChangedSectors}) {
     planted_bug = bug;
     uint64_t seed = 1;
     while (seed <= kSeedCount && CrashScenario(seed).run_faults().empty()) {

@@ -52,7 +52,7 @@ class ReplayTest : public testing::TestWithParam<bool>, public TestVolume {
           get_unit_address(kDataChunk + index / 15, ChunkKind::kData, index % 15);
       data.push_back(make_data(inode, 7, address, version));
     }
-    commit(*journal, {make_inode(inode, version, 7)}, std::move(data));
+    commit(*journal, {make_inode(inode, version, 7)}, data);
   }
 
   std::unique_ptr<Journal> journal = open_journal(0);
@@ -360,7 +360,7 @@ TEST(LargeReplayTest, ReadsRecordsAcrossReadAheadBoundariesAndTheWrap) {
       const uint64_t address = volume.get_unit_address(version, ChunkKind::kData, index);
       data.push_back(TestVolume::make_data(inode, 7, address, address));
     }
-    volume.commit(*journal, {volume.make_inode(inode, version, 7)}, std::move(data));
+    volume.commit(*journal, {volume.make_inode(inode, version, 7)}, data);
   }
   journal.reset();
   ASSERT_TRUE(volume.replay(0));
