@@ -426,6 +426,11 @@ Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& hi
   if (!entry_cache_.has_revoked_name("", history.source_time)) {
     co_return {};
   }
+  // After a rejoin this runs for many walks, and inspect_system_call needs a thread.
+  if (const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+      stack && (!stack->is_renaming() || stack->is_walking_path())) {
+    co_return {};
+  }
   const SystemCall call = co_await inspect_system_call(thread_id);
   if (!entry_cache_.has_revoked_name(call.source.filename().native(), history.source_time) ||
       !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
