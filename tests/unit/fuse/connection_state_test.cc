@@ -25,6 +25,10 @@ class ConnectionStateTest : public testing::Test {
   ConnectionStateTest() { state_.recover_state(kNoDevice); }
 
   RequestRecord& receive_request(uint32_t opcode, ByteSpan body = {}) {
+    return receive_request(state_, opcode, body);
+  }
+
+  RequestRecord& receive_request(ConnectionState& state, uint32_t opcode, ByteSpan body) {
     last_request_id_ += 2;
     const fuse_in_header header{static_cast<uint32_t>(sizeof(header) + body.size()), opcode,
                                 last_request_id_, kNodeId};
@@ -32,7 +36,7 @@ class ConnectionStateTest : public testing::Test {
     append_struct(message, header);
     append_bytes(message, body);
     EXPECT_EQ(write(sockets_.parent.get(), message.data(), message.size()), header.len);
-    const ReceivedRequest received = state_.read_request(sockets_.child.get());
+    const ReceivedRequest received = state.read_request(sockets_.child.get());
     EXPECT_EQ(received.message.size(), header.len);
     return *received.record;
   }
@@ -92,6 +96,27 @@ TEST_F(ConnectionStateTest, MessageBeyondTheCapacityIsNotStored) {
   EXPECT_LE(stored_bytes, 40 * kMebibyte);
   answer_request(first);
   EXPECT_FALSE(state_.get_message(receive_request(FUSE_WRITE, body)).empty());
+}
+
+// The next process recovers its mounts one after another, from their common MessageStore.
+TEST_F(ConnectionStateTest, NewMessageDoesNotOverwriteThatOfAMountWhichIsNotYetRecovered) {
+  ConnectionState second_mount(memory_, &state_);
+  second_mount.recover_state(kNoDevice);
+  const Bytes old_body(10'000, 'a');
+  receive_request(second_mount, FUSE_WRITE, old_body);
+
+  SharedMemory next_memory(file_.get());
+  ConnectionState next_first_mount(next_memory, /*listing_file=*/-1);
+  ConnectionState next_second_mount(next_memory, &next_first_mount);
+  next_first_mount.recover_state(sink_.get());
+  receive_request(next_first_mount, FUSE_WRITE, Bytes(10'000, 'b'));
+  next_second_mount.recover_state(sink_.get());
+
+  const std::vector<RequestRecord*> requests = next_second_mount.list_requests();
+  ASSERT_EQ(requests.size(), 1);
+  const ByteSpan message = next_second_mount.get_message(*requests.front());
+  ASSERT_EQ(message.size(), sizeof(fuse_in_header) + old_body.size());
+  EXPECT_TRUE(std::ranges::equal(message.last(old_body.size()), old_body));
 }
 
 TEST_F(ConnectionStateTest, OpensAreRefusedBeforeTheHandleTableOverflows) {
