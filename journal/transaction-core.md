@@ -37,6 +37,7 @@ For one delivery, by the callgrind step of `bench/counts` with 2 nodes and 2,000
 | Extents and block addresses inline | Their allocations | | 6 to 0 |
 | Calls without frames, and a reused `Transaction` | Constructor, destructor and `commit_or_abort` without the append, against `reset` and `try_commit` | 680 to 450 for each call | 5 frames for each call to 0 |
 | No moves of inodes, one search for a lock and its page, recycled bucket images | The whole node, with no other change | 257,000 to 244,000 | 59 to 55 |
+| Only the first and last block of a write are padded | `write_file_data` with `--sizes mixed`. An aligned write gains nothing | 19,900 to 12,200 | One fewer |
 
 ## The rename predictor stays
 

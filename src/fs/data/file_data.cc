@@ -22,23 +22,42 @@ constexpr uint64_t kMaxJournaledHoleBytes = 64 * kKibibyte + kBlockBytes;
 
 // A write of whole blocks, and what must be durable before its transaction commits.
 struct StagedWrite {
-  uint64_t byte_count = 0;
+  ByteSpan data;  // The caller's.
+  uint64_t offset = 0;
   uint64_t first_block = 0;
-  ByteSpan blocks;  // The caller's data, or padded_data.
-  Bytes padded_data;
+  uint64_t end_block = 0;
+  // The first and the last block, unless `data` covers it. A single block is the first.
+  SharedBytes padded_first_block;
+  SharedBytes padded_last_block;
   // The blocks that get a checksum. A first or last block does not if it keeps unverified bytes.
   uint64_t first_checksummed_block = 0;
   uint64_t end_checksummed_block = 0;
   BlockAddresses direct_addresses;  // Empty if all blocks are journaled.
 
-  uint64_t get_end_block() const { return first_block + blocks.size() / kBlockBytes; }
+  const Buffer* find_padded_block(uint64_t file_block) const {
+    if (file_block == first_block) {
+      return padded_first_block.get();
+    }
+    return file_block + 1 == end_block ? padded_last_block.get() : nullptr;
+  }
   ByteSpan get_block(uint64_t file_block) const {
-    return blocks.subspan((file_block - first_block) * kBlockBytes, kBlockBytes);
+    const Buffer* const padded = find_padded_block(file_block);
+    return padded != nullptr ? ByteSpan(*padded)
+                             : data.subspan(file_block * kBlockBytes - offset, kBlockBytes);
+  }
+  SharedBytes share_block(uint64_t file_block) const {
+    const Buffer* const padded = find_padded_block(file_block);
+    return padded != nullptr ? SharedBytes(padded) : share_bytes(get_block(file_block));
   }
   // Returns the part of `extent` that gets checksums, with those.
   Extent compute_checksummed_part(const Extent& extent) const {
-    const Extent part = clip_extent(extent, first_checksummed_block, end_checksummed_block);
-    return add_checksums(part, blocks.subspan((part.file_block - first_block) * kBlockBytes));
+    Extent part = clip_extent(extent, first_checksummed_block, end_checksummed_block);
+    part.flags = kExtentFlagChecksummed;
+    part.checksums.clear();
+    for (uint64_t block = part.file_block; block < part.get_end_block(); ++block) {
+      part.checksums.push_back(static_cast<BlockChecksum>(hash_block(block, get_block(block))));
+    }
+    return part;
   }
 };
 
@@ -64,7 +83,7 @@ uint64_t count_written_blocks(const ExtentList& extents) {
   return block_count;
 }
 
-void journal_block(Transaction& transaction, Inode& inode, uint64_t address, ByteSpan block,
+void journal_block(Transaction& transaction, Inode& inode, uint64_t address, SharedBytes block,
                    bool is_new = false) {
   auto& session = transaction.get_session<AllocationContext>();
   if (inode.data_journal_id != session.journal->get_id()) {
@@ -73,7 +92,7 @@ void journal_block(Transaction& transaction, Inode& inode, uint64_t address, Byt
     inode.data_journal_id = session.journal->get_id();
   }
   transaction.write_data({inode.get_resource(), inode.get_address(), inode.data_epoch, address,
-                          share_bytes(block), is_new});
+                          std::move(block), is_new});
 }
 
 // Frees the next batch of blocks beyond the size. Returns whether none is left.
@@ -140,42 +159,68 @@ ExtentList list_partial_blocks(const Inode& inode, const ExtentList& extents, ui
   return blocks;
 }
 
+// Returns block `file_block` after `write`, or null if that covers it. `old_content` is empty for
+// zeros.
+SharedBytes pad_block(const StagedWrite& write, uint64_t file_block, ByteSpan old_content) {
+  const uint64_t block_offset = file_block * kBlockBytes;
+  const uint64_t start = std::max(write.offset, block_offset) - block_offset;
+  const uint64_t end = std::min(write.offset + write.data.size() - block_offset, kBlockBytes);
+  if (end - start == kBlockBytes) {
+    return nullptr;
+  }
+  const MutableBytes block =
+      old_content.empty() ? allocate_buffer(kBlockBytes) : copy_to_buffer(old_content);
+  if (old_content.empty()) {
+    std::fill(block->begin(), block->begin() + start, 0);
+    std::fill(block->begin() + end, block->end(), 0);
+  }
+  block->replace(start, end - start,
+                 write.data.subspan(block_offset + start - write.offset, end - start));
+  return block;
+}
+
 // Completes the first and last block of a write with their verified content, which `old_extents`
 // map. Updates the inode's legacy checksum.
 Result<StagedWrite> pad_to_blocks(Transaction& transaction, Inode& inode,
                                   const ExtentList& old_extents, uint64_t offset, ByteSpan data) {
   const uint64_t first_block = offset / kBlockBytes;
   const uint64_t end_block = divide_rounding_up(offset + data.size(), kBlockBytes);
-  StagedWrite write{.byte_count = data.size(),
+  StagedWrite write{.data = data,
+                    .offset = offset,
                     .first_block = first_block,
-                    .blocks = data,
+                    .end_block = end_block,
                     .first_checksummed_block = first_block,
                     .end_checksummed_block = end_block};
   const ExtentList partial_blocks =
       list_partial_blocks(inode, old_extents, offset, offset + data.size());
-  const auto toggle_legacy_shares = [&] {
-    for (const Extent& block : partial_blocks) {
-      if (block.lacks_checksums()) {
-        inode.legacy_checksum ^= hash_block(block.file_block, write.get_block(block.file_block));
-      }
-    }
+  Bytes old_content;
+  if (!partial_blocks.empty()) {
+    old_content =
+        TRY(read_block_range(transaction, {inode.id, partial_blocks.front().file_block,
+                                           partial_blocks.back().get_end_block(), partial_blocks}));
+  }
+  const auto get_old_block = [&](uint64_t file_block) {
+    return std::ranges::count(partial_blocks, file_block, &Extent::file_block) == 0
+               ? ByteSpan()
+               : ByteSpan(old_content)
+                     .subspan((file_block - partial_blocks.front().file_block) * kBlockBytes,
+                              kBlockBytes);
   };
-  if (const uint64_t padded_bytes = (end_block - first_block) * kBlockBytes;
-      data.size() != padded_bytes) {
-    if (!partial_blocks.empty()) {
-      BlockRange range{inode.id, first_block, end_block, partial_blocks};
-      write.padded_data = TRY(read_block_range(transaction, std::move(range)));
-    }
-    write.padded_data.resize(padded_bytes);
-    write.blocks = write.padded_data;
-    toggle_legacy_shares();
-    std::ranges::copy(data, &write.padded_data[offset % kBlockBytes]);
-    toggle_legacy_shares();
+  if (first_block < end_block) {
+    write.padded_first_block = pad_block(write, first_block, get_old_block(first_block));
+  }
+  if (first_block + 1 < end_block) {
+    write.padded_last_block = pad_block(write, end_block - 1, get_old_block(end_block - 1));
   }
   for (const Extent& block : partial_blocks) {
-    if (block.lacks_checksums() && block.file_block == first_block) {
+    if (!block.lacks_checksums()) {
+      continue;
+    }
+    inode.legacy_checksum ^= hash_block(block.file_block, get_old_block(block.file_block)) ^
+                             hash_block(block.file_block, write.get_block(block.file_block));
+    if (block.file_block == first_block) {
       ++write.first_checksummed_block;
-    } else if (block.lacks_checksums()) {
+    } else {
       --write.end_checksummed_block;
     }
   }
@@ -230,14 +275,15 @@ Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocatio
         transaction.get_guard(inode.get_resource()).get_cache().visible_sequence));
   }
   BlockAddresses new_addresses =
-      list_block_addresses(allocation.new_extents, write.first_block, write.get_end_block());
+      list_block_addresses(allocation.new_extents, write.first_block, write.end_block);
   require_backing_for_data(transaction, new_addresses, !has_unwritten_blocks);
 
   const uint64_t hole_bytes =
-      write.blocks.size() - count_written_blocks(allocation.old_extents) * kBlockBytes;
+      (write.end_block - write.first_block - count_written_blocks(allocation.old_extents)) *
+      kBlockBytes;
   const uint64_t max_bytes = session.superblock.get_max_write_bytes();
   const uint64_t max_journaled_hole_bytes =
-      write.byte_count > max_bytes ? 0 : std::min(kMaxJournaledHoleBytes, max_bytes / 2);
+      write.data.size() > max_bytes ? 0 : std::min(kMaxJournaledHoleBytes, max_bytes / 2);
   if (hole_bytes > max_journaled_hole_bytes) {
     write.direct_addresses = std::move(new_addresses);
     allocation.new_extents.clear();
@@ -246,7 +292,7 @@ Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocatio
     for (const Extent& extent : *extents) {
       for (uint64_t index = 0; index < extent.block_count; ++index) {
         journal_block(transaction, inode, extent.address + index * kBlockBytes,
-                      write.get_block(extent.file_block + index),
+                      write.share_block(extent.file_block + index),
                       /*is_new=*/extents == &allocation.new_extents);
       }
     }
@@ -256,9 +302,10 @@ Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocatio
 
 // For an atomic write whose overwritten blocks a small journal cannot hold. It replaces them.
 Result<StagedWrite> stage_replacement(Transaction& transaction, Inode& inode,
-                                      ExtentList old_extents, uint64_t offset, ByteSpan data) {
+                                      const ExtentList& old_extents, uint64_t offset,
+                                      ByteSpan data) {
   StagedWrite write = TRY(pad_to_blocks(transaction, inode, old_extents, offset, data));
-  const uint64_t end_block = write.get_end_block();
+  const uint64_t end_block = write.end_block;
   const uint64_t reached_block =
       TRY(free_extent_range(transaction, inode, write.first_block, end_block));
   if (reached_block < end_block) {
@@ -282,7 +329,7 @@ Result<StagedWrite> stage_file_data(Transaction& transaction, Inode& inode, uint
   ExtentList old_extents = TRY(find_clipped_extents(transaction, inode, first_block, end_block));
   if (const uint64_t max_bytes = session.superblock.get_max_write_bytes();
       data.size() > max_bytes && count_written_blocks(old_extents) * kBlockBytes > max_bytes) {
-    return stage_replacement(transaction, inode, std::move(old_extents), offset, data);
+    return stage_replacement(transaction, inode, old_extents, offset, data);
   }
   Allocation allocation =
       TRY(allocate_holes(transaction, std::move(old_extents), first_block, end_block));
@@ -298,7 +345,15 @@ Result<StagedWrite> stage_file_data(Transaction& transaction, Inode& inode, uint
 }
 
 Task<> write_directly(BufferContext& session, StagedWrite write) {
-  co_await write_file_blocks_durably(session, write.direct_addresses, write.blocks);
+  Bytes padded_data;
+  if (write.padded_first_block || write.padded_last_block) {
+    padded_data.reserve((write.end_block - write.first_block) * kBlockBytes);
+    for (uint64_t block = write.first_block; block < write.end_block; ++block) {
+      append_bytes(padded_data, write.get_block(block));
+    }
+  }
+  co_await write_file_blocks_durably(session, write.direct_addresses,
+                                     padded_data.empty() ? write.data : padded_data);
 }
 
 Task<> flush_journaled_data(TransactionContext& session, ResourceId resource) {
@@ -360,7 +415,7 @@ Status zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
   if (extent.has_checksums() && !is_bug_planted(PlantedBug::kKeepChecksumOfZeroedBlock)) {
     TRY(update_extent(transaction, inode, add_checksums(extent, content)));
   }
-  journal_block(transaction, inode, extent.address, content);
+  journal_block(transaction, inode, extent.address, share_bytes(content));
   return {};
 }
 
@@ -388,7 +443,7 @@ Result<uint64_t> write_file_data(Transaction& transaction, Inode& inode, uint64_
     TRY(convert_legacy_checksum(transaction, inode));
   }
   StagedWrite write = TRY(stage_file_data(transaction, inode, offset, data));
-  const uint64_t byte_count = write.byte_count;
+  const uint64_t byte_count = write.data.size();
   if (!write.direct_addresses.empty()) {
     transaction.run_before_commit(write_directly(transaction.get_session(), std::move(write)));
   }

@@ -156,7 +156,7 @@ Result<bool> edit_subtree(Transaction& transaction, Inode& inode, Entries& entri
   return has_changed;
 }
 
-Status edit_tree(Transaction& transaction, Inode& inode, LeafEdit edit) {
+Status edit_tree(Transaction& transaction, Inode& inode, const LeafEdit& edit) {
   TRY(edit_subtree(transaction, inode, inode.items, inode.extent_depth, edit));
   const size_t spare_bytes =
       std::ranges::any_of(inode.items, &Extent::is_unwritten) ? edit.spare_bytes : 0;

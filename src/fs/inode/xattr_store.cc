@@ -44,7 +44,7 @@ void extract_acls(Inode& inode, const Xattrs& xattrs) {
   inode.default_acl = find_acl(xattrs, kDefaultAclName);
 }
 
-Status store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs) {
+Status store_xattrs(Transaction& transaction, Inode& inode, const Xattrs& xattrs) {
   const Bytes content = encode_xattrs(xattrs);
   if (content.size() > kMaxXattrBytes) {
     return make_error(ENOSPC);

@@ -14,6 +14,6 @@ void extract_acls(Inode& inode, const Xattrs& xattrs);
 
 // Replaces all attributes, and leaves storing the inode to the caller. Fails with ENOSPC above
 // kMaxXattrBytes. Allocates only if the attributes grow.
-Status store_xattrs(Transaction& transaction, Inode& inode, Xattrs xattrs);
+Status store_xattrs(Transaction& transaction, Inode& inode, const Xattrs& xattrs);
 
 }  // namespace tandemfs

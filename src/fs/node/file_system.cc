@@ -140,8 +140,8 @@ class ClusterFileSystem final : public FileSystem {
 
   Task<Result<CachedAttributes>> get_cached_attributes(InodeId id) override {
     return supervisor_.run_operation([=](Transaction& transaction) -> Result<CachedAttributes> {
-      Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
-      const Directory directory(transaction, std::move(inode));
+      Directory directory(transaction);
+      TRY(load_inode_into(transaction, id, LockMode::kShared, directory.inode));
       if (!has_cached_times(directory)) {
         return CachedAttributes{directory.inode.get_attributes()};
       }

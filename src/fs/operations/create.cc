@@ -77,7 +77,7 @@ Status create_root_page(Transaction& transaction, Inode& inode) {
 // Requires that `name` is absent and locked.
 Result<Inode> insert_new_inode(const Credentials& caller, const Directory& directory,
                                HashedName name, const NewInode& request) {
-  const Inode inode = TRY(allocate_inode(caller, directory, request));
+  Inode inode = TRY(allocate_inode(caller, directory, request));
   inode.store_page(directory.get_transaction());
   TRY(set_directory_entry(directory, name, EntryTarget::from_inode(inode),
                           EntryChangeKind::kCreation));
@@ -128,7 +128,7 @@ Result<Inode> allocate_inode(const Credentials& caller, const Directory& directo
     TRY(write_file_data(transaction, inode, 0, as_byte_span(request.symlink_target)));
   }
   if (!xattrs.empty()) {
-    TRY(store_xattrs(transaction, inode, std::move(xattrs)));
+    TRY(store_xattrs(transaction, inode, xattrs));
   }
   return inode;
 }

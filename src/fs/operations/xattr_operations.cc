@@ -97,7 +97,7 @@ Status apply_xattr_change(Transaction& transaction, Inode& inode, const XattrCha
   } else {
     xattrs.erase(change.name);
   }
-  TRY(store_xattrs(transaction, inode, std::move(xattrs)));
+  TRY(store_xattrs(transaction, inode, xattrs));
   inode.mode = change.mode.value_or(inode.mode);
   TRY(update_change_time(transaction, inode));
   inode.store_page(transaction);
@@ -192,7 +192,7 @@ Xattrs inherit_acls(const Credentials& caller, const Inode& parent, uint32_t& mo
 Status remove_capabilities(Transaction& transaction, Inode& inode) {
   Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   if (xattrs.erase(std::string(kCapabilityName)) > 0) {
-    TRY(store_xattrs(transaction, inode, std::move(xattrs)));
+    TRY(store_xattrs(transaction, inode, xattrs));
   }
   return {};
 }
