@@ -57,7 +57,7 @@ restart_cluster() {
     rm -rf --one-file-system "${cluster:?}/mnt"
   fi
   "$tandemfs" cluster up "$cluster" --nodes "$@" "${common_cluster_options[@]}" >/dev/null
-  chmod 777 "$cluster/mnt/0"
+  chown nobody "$cluster/mnt/0"
   mounts=$(printf '%s\n' "$cluster"/mnt/* | sort -V | paste -sd,)
   if [[ -n ${SERVER_CPU_COUNT:-} ]]; then bind_processes >/dev/null; fi
 }
