@@ -24,6 +24,9 @@ for a delivery, in three rounds. The profile came from 4 nodes with the same wor
 
 Earlier comparisons found ThinLTO and huge pages to be within the noise (`delivery-cost.md`). They ran one after the other.
 
+Huge pages cost each daemon 1 to 3 MiB of anonymous memory. Where the kernel's `defrag` setting is `madvise`, a growing heap can
+also wait for a compaction. That wait was not measured.
+
 The last row is no gain for a deployment, where a machine has one node. It would also weaken a daemon that runs as root.
 
 ## Where the profile comes from
