@@ -17,7 +17,7 @@ This differs from the rewrite in four ways.
 | The hash version | A feature of the volume | A flag of the directory's inode | New directories of released volumes get it. A repair that has lost the inode accepts either hash and computes them again |
 | A name that only looks like it has a host, such as `SECONDS.ID.RANDOM` | Each wait added two pages | The splits treat it as plain until the node has seen three names with that host | It has a group to itself, so its hash is uniform already |
 | Separation after one wait | Always | Only from a bucket of at least 1/8,192 of the range | Crafted names then add a bounded number of pages without real contention |
-| Buckets for one contended group | As many as for a directory | 16, unless several nodes add names to the bucket | Consumers cause waits at any width, and 64 groups of 4,096 buckets would slow every listing |
+| Buckets for one contended group | As many as for a directory | 16 if one node adds the bucket's names, and otherwise the group's share of the node's recent names | Consumers cause waits at any width, and 64 groups of 4,096 buckets would slow every listing |
 
 A full bucket splits in the middle of its range, or else at the edge of a group or at its median. Three splits halve it for any names.
 Names of one host collide in 46 keyed bits. A bucket holds at least 14 entries, so a failing split needs 15 equal hashes.
@@ -41,6 +41,25 @@ The request that remains is the new inode's lock, which is fetched in batches. T
 
 In the build before the [fix of stale hints](bucket-layout.md#wrong-guesses), `hot` made 19,726 a second without host groups. With them it made 19,747 for a common host,
 19,797 for none and 19,855 for a random one, each with 13.5 to 13.8 sends.
+
+## On real nodes
+
+16 nodes on one machine at 3,000 deliveries a second into 500,000 entries, counted over 5 s from the ninth second. One run each.
+
+| | Lock requests | Pages granted | Pages written home | Revocations | Sends |
+| --- | --- | --- | --- | --- | --- |
+| A common host name | 3.09 | 2.08 | 3.14 | 0.12 | 11.4 |
+| One for each node | 1.97 | 0.96 | 2.15 | 0.52 | 9.7 |
+
+The second row is not yet the steady state. The prefill creates every host's names on any node, and an owner then fetches each of its
+700 buckets three times before it keeps it. That is 11 s at this rate.
+
+## Wrong guesses
+
+- **Each group could have a directory's buckets if several nodes add its names.** When any node creates any host's names, as in an import, 64 groups
+  then split without a common limit. With the share, `--host-part any` needs 3.07 lock requests instead of 3.54, and plain names 3.14.
+- **Counting creations toward keeping a bucket** should have shortened the start above. On 8 nodes with a common host name it
+  raised the revocations from 0.09 to 0.17, so it was dropped.
 
 ## Not ported
 

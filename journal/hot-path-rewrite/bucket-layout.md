@@ -1,6 +1,6 @@
 # The order of a bucket's entries
 
-> Not in the product. This describes the [unreleased rewrite](README.md).
+> This describes the [unreleased rewrite](README.md). The product has [this layout](../bucket-layout.md).
 
 ## Problem
 

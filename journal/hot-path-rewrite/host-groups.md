@@ -1,6 +1,6 @@
 # Host groups: a delivery without lock messages
 
-> Not in the product. This describes the [unreleased rewrite](README.md).
+> This describes the [unreleased rewrite](README.md). The product has [its own version](../host-groups.md).
 
 ## Problem
 

@@ -71,7 +71,7 @@ TEST_F(DeliveryModelTest, NodesWithTheirOwnHostNamesKeepTheirBuckets) {
 TEST_F(DeliveryModelTest, HostPartsThatIdentifyNoNodeCostNothing) {
   using enum DeliveryModel::HostPart;
   const DeliveryCounts plain = measure_deliveries(kNone);
-  for (const DeliveryModel::HostPart host_part : {kCommon, kRandom}) {
+  for (const DeliveryModel::HostPart host_part : {kCommon, kOfAnyNode, kRandom}) {
     const DeliveryCounts counts = measure_deliveries(host_part);
     EXPECT_GT(counts.delivery_count, plain.delivery_count * 9 / 10);
     EXPECT_LT(counts.split_count, plain.split_count * 2);

@@ -276,14 +276,16 @@ BucketSplit measure_bucket(const DirectoryFields& bucket, HashedName name) {
           .separates_group = width < whole_range.get_width()};
 }
 
-// All nodes may have one host name, so a group can need as many buckets as a directory. If one node
-// adds all its names, only the consumers wait, and the other hosts need their shares too.
+// All nodes may have one host name, so a group gets the share of a directory's buckets that it has
+// of the node's names. If one node adds all its names, only the consumers wait, at any width.
 uint64_t choose_split_ways(const DirectoryContext& session, const DirectoryFields& bucket,
                            HashedName name, EntryChangeKind kind, uint64_t bucket_count) {
-  const bool is_group_of_one_node = name.has_host_group && bucket.role == DirectoryRole::kBucket &&
-                                    bucket.has_several_inserters == 0;
-  const uint64_t max_count =
-      is_group_of_one_node ? kContentionSplitWays : get_max_bucket_count(session, kind);
+  uint64_t max_count = get_max_bucket_count(session, kind);
+  if (name.has_host_group && bucket.role == DirectoryRole::kBucket) {
+    const uint64_t host_count = session.name_hashes.estimate_host_count(session.superblock, name);
+    max_count = std::max(bucket.has_several_inserters != 0 ? max_count / host_count : 0,
+                         kContentionSplitWays);
+  }
   return std::min(max_count / bucket_count, kContentionSplitWays);
 }
 

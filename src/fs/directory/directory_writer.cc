@@ -62,13 +62,15 @@ Status set_directory_entry(const Directory& directory, HashedName name,
   if (!schedule_contention_split(directory, bucket, name, kind,
                                  /*is_overwrite=*/position.entry && target) &&
       kind != EntryChangeKind::kCreation && !(is_shared && record_bucket_writer(session, bucket))) {
-    if (is_shared || is_written_by_several_nodes(session, root)) {
+    if (is_shared) {
       transaction.return_after_commit(
-          bucket.resource,
-          /*may_defer=*/is_shared && bucket.contention_count <= kMaxDeferredReturnContention);
-      if (!is_shared) {
-        transaction.return_after_commit(root.resource);
-      }
+          bucket.resource, /*may_defer=*/bucket.contention_count <= kMaxDeferredReturnContention);
+    } else if (is_written_by_several_nodes(session, root)) {
+      // All writers need the root, so one recent wait predicts the next.
+      const bool may_defer =
+          (bucket.role == DirectoryRole::kRoot ? bucket : root).contention_count < kContentionStep;
+      transaction.return_after_commit(bucket.resource, may_defer);
+      transaction.return_after_commit(root.resource, may_defer);
     } else if (!target && bucket.items.size() == entry_bytes &&
                bucket.role == DirectoryRole::kBucket) {
       transaction.run_after_commit(

@@ -16,6 +16,10 @@ class NameHashCache {
   HashedName make_hashed_name(const Superblock& superblock, std::string_view name,
                               NameHashVersion version);
 
+  // How many hosts would account for the recent names, if each had as many as that of `name`.
+  // Requires `name.has_host_group`.
+  uint64_t estimate_host_count(const Superblock& superblock, HashedName name) const;
+
  private:
   struct Name {
     std::string text;
@@ -34,6 +38,7 @@ class NameHashCache {
   // An unkeyed checksum selects the element of both, so a collision costs one SipHash.
   std::array<Name, 128> names_;
   boost::unordered_flat_map<uint64_t, Host> hosts_;
+  uint64_t name_count_ = 0;  // The sum over `hosts_`.
 };
 
 }  // namespace tandemfs

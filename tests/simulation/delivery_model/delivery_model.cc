@@ -192,9 +192,14 @@ Task<> DeliveryModel::create_mailboxes(FileSystem& file_system, uint32_t first_i
 }
 
 std::string DeliveryModel::make_name(uint64_t id, size_t node) const {
-  const std::string host_number = options_.host_part == HostPart::kOfNode   ? std::to_string(node)
-                                  : options_.host_part == HostPart::kRandom ? std::to_string(id)
-                                                                            : "";
+  std::string host_number;
+  if (options_.host_part == HostPart::kOfNode) {
+    host_number = std::to_string(node);
+  } else if (options_.host_part == HostPart::kOfAnyNode) {
+    host_number = std::to_string(id % options_.node_count);
+  } else if (options_.host_part == HostPart::kRandom) {
+    host_number = std::to_string(id);
+  }
   return fmt::format("1700000000{}R{:016x}.mx{}.mail.example",
                      options_.host_part == HostPart::kNone ? '_' : '.', id, host_number);
 }

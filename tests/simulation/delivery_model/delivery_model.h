@@ -15,9 +15,10 @@ class DeliveryModel {
   // What a file's name ends in. See format/name_hash.h.
   enum class HostPart : uint8_t {
     kNone,
-    kCommon,  // One host name for all nodes.
-    kOfNode,  // The delivering node's.
-    kRandom,  // Looks like a host name, and differs for each file.
+    kCommon,     // One host name for all nodes.
+    kOfNode,     // The delivering node's.
+    kOfAnyNode,  // Any node's, as when several import an existing directory.
+    kRandom,     // Looks like a host name, and differs for each file.
   };
 
   struct Options {

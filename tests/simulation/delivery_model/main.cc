@@ -79,8 +79,11 @@ int run_program(int argc, char** argv) {
   app.add_option("--rate", options.rate, "Deliveries a second; 0 for a closed loop");
   app.add_flag("--change-name", options.changes_name, "Deliver under another name");
   using enum DeliveryModel::HostPart;
-  const std::map<std::string, DeliveryModel::HostPart> host_parts = {
-      {"none", kNone}, {"common", kCommon}, {"node", kOfNode}, {"random", kRandom}};
+  const std::map<std::string, DeliveryModel::HostPart> host_parts = {{"none", kNone},
+                                                                     {"common", kCommon},
+                                                                     {"node", kOfNode},
+                                                                     {"any", kOfAnyNode},
+                                                                     {"random", kRandom}};
   app.add_option("--host-part", options.host_part, "The host name in the file names")
       ->transform(CLI::CheckedTransformer(host_parts));
   app.add_flag("--continuous", options.has_continuous_clocks, "The nodes trust their leases");
