@@ -90,7 +90,7 @@ A period starts after 16 GETATTRs with one ctime and no LOOKUP.
 | Mechanism | Relied on | Now |
 | --- | --- | --- |
 | `RenameGuard`: two adjacent lookups are a source and a target | A GETATTR before every other lookup | In a directory with a recent period, it reads the caller's stack before it deviates. It restarts the call if the two names are equal |
-| `RenameGuard`: the source vanished before the target appeared | The source's LOOKUP | A rename is restarted if a revoked entry has its source's name, and was valid after the thread's previous request |
+| `RenameGuard`: the source vanished before the target appeared | The source's LOOKUP | A rename is restarted if a revoked entry has its source's name, was valid after the thread's previous request, and has a new ctime. Without that last test, another node's first lookup of a new directory made a delivery inspect its call in 2 of 12 runs |
 | The nodes that a RENAME or RMDIR has looked up | The thread's last lookups being of this call | They are ignored if another node of that name has had a timeout |
 | Deferred lookup errors | The next GETATTR | They end the period, and prevent a new one |
 | `WalkBarrier` | A GETATTR of the parent | The first rename with a mount below it excludes both parents for good, and waits 2 s if they were cached, which is the barrier's own limit |

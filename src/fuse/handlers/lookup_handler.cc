@@ -32,7 +32,7 @@ Task<Status> look_up_for_entry_cache(MountContext& context, Request& request, En
   if (!attributes) {
     co_return make_error(EINTR);
   }
-  const auto grant = context.entry_cache.grant_timeout(entry, attributes->id);
+  const auto grant = context.entry_cache.grant_timeout(entry, *attributes);
   if (grant) {
     reply_with_known_node(context, request, grant->first, *attributes, grant->second);
   }

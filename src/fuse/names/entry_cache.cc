@@ -160,18 +160,20 @@ void EntryCache::run_helper(const MountRoot& root, Helper& helper) {
   helper.is_finished = true;
 }
 
-Result<std::pair<NodeId, Duration>> EntryCache::grant_timeout(EntryName entry, InodeId inode) {
+Result<std::pair<NodeId, Duration>> EntryCache::grant_timeout(EntryName entry,
+                                                              const Attributes& found) {
   const auto call = std::ranges::find_if(helper_->calls, [&](const auto& planned) {
     return entry == EntryName{planned->parent, planned->name};
   });
   const KernelNode* const node =
       call != helper_->calls.end() ? nodes_.find_node((*call)->node) : nullptr;
-  if (node == nullptr || node->inode != inode || node->get_entry_name() != entry ||
+  if (node == nullptr || node->inode != found.id || node->get_entry_name() != entry ||
       helper_->is_cancelled || !is_cacheable(*node) || !may_grant_timeouts()) {
     return make_error(EINTR);
   }
   grant_count.add();
   on_grant(node->id);
+  (*call)->change_time_ns = found.change_time_ns;
   grants_[node->id] = *call;
   return std::pair(node->id, kEntryTimeout);
 }
@@ -236,10 +238,14 @@ void EntryCache::record_revoked_grant(const std::shared_ptr<Grant>& grant) {
       std::max(revoked_end_time_, std::min(grant->end_time.load(), CoarseClock::now()));
 }
 
-bool EntryCache::has_revoked_name(std::string_view name, TimePoint start_time) const {
-  return std::ranges::any_of(revoked_grants_, [&](const auto& grant) {
-    return (name.empty() || grant->name == name) && grant->end_time.load() >= start_time;
-  });
+std::vector<EntryCache::Entry> EntryCache::list_revoked_entries(TimePoint start_time) const {
+  std::vector<Entry> entries;
+  for (const std::shared_ptr<Grant>& grant : revoked_grants_) {
+    if (grant->end_time.load() >= start_time) {
+      entries.push_back({grant->node, grant->parent, grant->name, grant->change_time_ns});
+    }
+  }
+  return entries;
 }
 
 void EntryCache::end_timeout(const std::shared_ptr<Grant>& grant) {

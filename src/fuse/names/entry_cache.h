@@ -31,6 +31,13 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
  public:
   using TimePoint = CoarseClock::time_point;
 
+  struct Entry {
+    NodeId node = 0;
+    NodeId parent = 0;
+    std::string name;
+    int64_t change_time_ns = 0;  // Of the inode, when the entry got its timeout. 0 if unknown.
+  };
+
   EntryCache(MoveWatcher& watcher, const NodeTable& nodes, const MountRoot& root,
              const MoveFollower& follower);
   ~EntryCache() override;
@@ -42,9 +49,9 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
   void count_lookup(NodeId id);
 
   bool is_helper(pid_t thread_id) const { return helper_ && helper_->thread_id == thread_id; }
-  // Directly precedes the reply to the helper's LOOKUP that has found `inode`. Returns its node,
+  // Directly precedes the reply to the helper's LOOKUP whose result is `found`. Returns its node,
   // and the timeout. Fails with EINTR, which leaves the dentry unchanged.
-  Result<std::pair<NodeId, Duration>> grant_timeout(EntryName entry, InodeId inode);
+  Result<std::pair<NodeId, Duration>> grant_timeout(EntryName entry, const Attributes& found);
 
   // Declares that the node's previous process may have given `node` a timeout.
   void restore_grant(const KernelNode& node);
@@ -59,15 +66,12 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
   bool has_revoked_entry(TimePoint start_time) const {
     return is_revoking_ || revoked_end_time_ >= start_time;
   }
-  // The same for a directory with `name`, or with any name if that is empty.
-  bool has_revoked_name(std::string_view name, TimePoint start_time) const;
+  std::vector<Entry> list_revoked_entries(TimePoint start_time) const;
 
  private:
   // One call of the helper, and the timeout that it may have received.
-  struct Grant {
-    NodeId node = 0;
-    NodeId parent = 0;  // 0 if the helper opens `node` by its ID, only to continue from it.
-    std::string name;
+  // Without a parent, the helper opens the node by its ID, only to continue from it.
+  struct Grant : Entry {
     std::atomic<TimePoint> end_time = TimePoint::max();  // Until the call has returned.
     bool is_revoked = false;                             // It is in revoked_grants_.
   };

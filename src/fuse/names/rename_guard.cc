@@ -423,16 +423,35 @@ bool RenameGuard::may_have_cached_source(const History& history) const {
 // The restarted call uses no cached entry.
 Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& history,
                                               InodeId inode) {
-  if (!entry_cache_.has_revoked_name("", history.source_time)) {
+  const std::vector<EntryCache::Entry> entries =
+      entry_cache_.list_revoked_entries(history.source_time);
+  if (entries.empty()) {
     co_return {};
   }
-  // After a rejoin this runs for many walks, and inspect_system_call needs a thread.
+  // After a rejoin this runs for many walks, and the steps below cost far more.
   if (const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
       stack && (!stack->is_renaming() || stack->is_walking_path())) {
     co_return {};
   }
+  // Another node's first use of a new directory revokes its entry too.
+  std::vector<std::string> changed_names;
+  for (const EntryCache::Entry& entry : entries) {
+    const KernelNode* const node = nodes_.find_node(entry.node);
+    const Lookup source{.parent = entry.parent,
+                        .name = entry.name,
+                        .node = entry.node,
+                        .inode = node != nullptr ? node->inode : InodeId(),
+                        .change_time_ns = entry.change_time_ns};
+    if (co_await has_changed(source)) {
+      changed_names.push_back(entry.name);
+    }
+  }
+  if (changed_names.empty()) {
+    co_return {};
+  }
   const SystemCall call = co_await inspect_system_call(thread_id);
-  if (!entry_cache_.has_revoked_name(call.source.filename().native(), history.source_time) ||
+  if ((call.kind == SystemCall::Kind::kRename &&
+       std::ranges::count(changed_names, call.source.filename().native()) == 0) ||
       !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
     co_return {};
   }
