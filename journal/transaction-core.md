@@ -53,7 +53,7 @@ It was to be deleted, because Postfix and Dovecot change the name, and host grou
 
 The third row is a document store that renames `tmp/ID` to `documents/ID`. It gains 22% from 89 lines.
 
-Eight values of `disable` are gone, because no test or script used them and their comparisons are in `delivery-cost.md` and `large-files.md`.
+Eight values of `disable` are gone, because no test or script used them and their comparisons are in `hot-directories.md`, `concurrent-renames.md` and `large-files.md`.
 
 ## What is left
 

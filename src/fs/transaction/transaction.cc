@@ -1,3 +1,5 @@
+// The locks and pages of a transaction, and its restarts.
+
 #include "fs/transaction/transaction.h"
 
 #include <spdlog/spdlog.h>
@@ -6,23 +8,17 @@
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
-#include "base/small_vector.h"
 #include "fs/buffer/block_io.h"
 #include "journal/batch_io.h"
 
 namespace tandemfs {
 namespace {
 
-Counter failed_condition_count("fs.failed_commit_conditions");
 Counter restart_count("fs.transaction_restarts");
 Counter retry_count("fs.retries_from_lock_queue");
 Counter absorbed_rename_count("fs.absorbed_renames");
 Counter abandoned_wait_count("fs.abandoned_absorption_waits");
-Counter commit_count("fs.transaction_commits");
 Counter page_read_count("fs.page_reads");
-Counter claim_wait_count("fs.waits_for_reservation");
-Counter free_queue_wait_count("fs.waits_for_free_queue");
-Counter orphan_table_wait_count("fs.waits_for_orphan_table");
 
 // Limit on the pages cached under one lock besides its value block.
 constexpr size_t kMaxCachedPageCount = 32;
@@ -30,66 +26,12 @@ constexpr size_t kMaxConcurrentReadCount = 64;
 // A rename changes three pages, and a creation in a small directory as well.
 constexpr size_t kMaxSpareImageCount = 4;
 
-// The entries of an orphan table that cannot grow which open files may not take. The removal of
-// closed files can then still free space.
-constexpr size_t kClosedOrphanEntryCount = 16;
-
 constexpr std::string_view kCorruptionMessage = "corrupt metadata page";
 
 bool is_directory_page(ResourceId resource) {
   const ResourceClass resource_class = get_resource_class(resource);
   return resource_class == ResourceClass::kRoot || resource_class == ResourceClass::kIndex ||
          resource_class == ResourceClass::kBucket;
-}
-
-Task<Status> wait_for_free_queue(Ledger& ledger, size_t run_count) {
-  free_queue_wait_count.add();
-  while (!ledger.has_free_queue_capacity(run_count)) {
-    ledger.free_queue_changed.notify_all();
-    co_await ledger.free_queue_waiters.wait();
-    if (ledger.unreturned_run_count + run_count > FreeQueuePage::kCapacity) {
-      co_return make_error(EIO);
-    }
-  }
-  co_return {};
-}
-
-bool has_unreserved_orphan_entry(const Ledger& ledger) {
-  return ledger.get_orphan_count() + kClosedOrphanEntryCount < ledger.orphans.get_capacity();
-}
-
-// `guard` is of the inode's lock, or empty.
-bool can_add_orphan(const TransactionContext& session, const Ledger& ledger, const Orphan& orphan,
-                    const LockGuard& guard) {
-  if (orphan.is_truncation != 0 || has_unreserved_orphan_entry(ledger)) {
-    return ledger.has_orphan_capacity(orphan.is_truncation != 0);
-  }
-  return ledger.has_orphan_capacity(/*is_truncation=*/false) && guard &&
-         !guard.may_have_subscribers() &&
-         !session.has_size_subscriber(get_inode_resource(get_inode_id(orphan)));
-}
-
-// The table stays full only if all its inodes are open. The timeout outlasts a recovery.
-Task<Status> wait_for_orphan_table(TransactionContext& session, Ledger& ledger, Orphan orphan) {
-  orphan_table_wait_count.add();
-  const InodeId inode = get_inode_id(orphan);
-  const Duration timeout = 10 * session.node.options.cluster.lease;
-  co_await session.query_size_subscribers(inode);
-  while (!can_add_orphan(
-      session, ledger, orphan,
-      session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive))) {
-    if (!co_await ledger.orphan_removed.wait_for(timeout)) {
-      spdlog::error("cannot unlink: all {} entries of the orphan table are referenced inodes",
-                    ledger.get_orphan_count());
-      co_return make_error(ENOSPC);
-    }
-  }
-  co_return {};
-}
-
-Task<Status> report_success(Task<> task) {
-  co_await task;
-  co_return {};
 }
 
 Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
@@ -137,10 +79,6 @@ tl::unexpected<Error> Transaction::restart_with_lock(ResourceId resource) {
 tl::unexpected<Error> Transaction::restart_holding_locks(Task<Status> task) {
   task_ = std::move(task);
   return make_error(kRestart);
-}
-
-void Transaction::run_before_commit(Task<> task) {
-  run_before_commit(report_success(std::move(task)));
 }
 
 Transaction::HeldLock* Transaction::find_lock(ResourceId resource) {
@@ -284,13 +222,13 @@ bool Transaction::accept_guard(HeldLock& held, LockGuard guard) {
   return false;
 }
 
-void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes image) {
-  const HeldLock* held = find_lock(owner);
+void Transaction::cache_image(ResourceId resource_id, uint64_t address, SharedBytes image) {
+  const HeldLock* held = find_lock(resource_id);
   if (held == nullptr) {
     return;  // A ledger page; the Ledger is its cache.
   }
   LockCache& cache = held->guard.get_cache();
-  if (address == get_resource_address(owner)) {
+  if (address == get_resource_address(resource_id)) {
     cache.value = std::move(image);
     return;
   }
@@ -300,8 +238,8 @@ void Transaction::cache_image(ResourceId owner, uint64_t address, SharedBytes im
   cache.pages[address] = std::move(image);
 }
 
-void Transaction::depend_on_pages(ResourceId owner, const LockCache& cache) {
-  if (!sole_name_ || !is_directory_page(owner)) {
+void Transaction::depend_on_pages(ResourceId resource_id, const LockCache& cache) {
+  if (!sole_name_ || !is_directory_page(resource_id)) {
     depend_on_record(cache.visible_sequence);
   } else if (!is_bug_planted(PlantedBug::kShowUndurableName)) {
     depend_on_record(session_.hidden_name_changes.get_sequence(*sole_name_));
@@ -321,30 +259,32 @@ Result<ByteSpan> Transaction::read_locked_image(ResourceId resource, LockMode mo
   return record_version(*cache.value);
 }
 
-Result<ByteSpan> Transaction::read_image(ResourceId owner, uint64_t address, uint64_t page_bytes) {
+Result<ByteSpan> Transaction::read_image(ResourceId resource_id, uint64_t address,
+                                         uint64_t page_bytes) {
   if (const auto buffered = std::ranges::find(pages_, address, &BufferedPage::address);
       buffered != pages_.end()) {
     return buffered->image;
   }
-  const LockCache& cache = get_guard(owner).get_cache();
-  depend_on_pages(owner, cache);
-  if (address == get_resource_address(owner)) {
+  const LockCache& cache = get_guard(resource_id).get_cache();
+  depend_on_pages(resource_id, cache);
+  if (address == get_resource_address(resource_id)) {
     if (cache.value) {
       return record_version(*cache.value);
     }
   } else if (const auto cached = cache.pages.find(address); cached != cache.pages.end()) {
     return record_version(*cached->second);
   }
-  if (const auto pinned = pinned_pages_.find({owner, address}); pinned != pinned_pages_.end()) {
+  if (const auto pinned = pinned_pages_.find({resource_id, address});
+      pinned != pinned_pages_.end()) {
     return pinned->second ? record_version(*pinned->second) : ByteSpan();
   }
-  if (SharedBytes dirty = session_.journal->find_dirty(owner, address)) {
-    return record_version(*(pinned_pages_[{owner, address}] = std::move(dirty)));
+  if (SharedBytes dirty = session_.journal->find_dirty(resource_id, address)) {
+    return record_version(*(pinned_pages_[{resource_id, address}] = std::move(dirty)));
   }
   if (address % kSectorBytes != 0 || address > session_.device->get_size() - page_bytes) {
     return ByteSpan();
   }
-  page_requests_.push_back({owner, address, page_bytes});
+  page_requests_.push_back({resource_id, address, page_bytes});
   return make_error(kRestart);
 }
 
@@ -357,16 +297,16 @@ Task<Status> Transaction::read_requested_pages() {
 }
 
 Task<Status> Transaction::read_from_disk(PageRequest request) {
-  const auto [owner, address, page_bytes] = request;
+  const auto [resource_id, address, page_bytes] = request;
   page_read_count.add();
   const Bytes page = CO_TRY(co_await read_blocks(session_, address, page_bytes));
   SharedBytes image;
   if (const auto extracted = extract_image(page, address, session_.superblock.volume_id)) {
     image = share_bytes({extracted->begin(), extracted->end()});
-    cache_image(owner, address, image);
+    cache_image(resource_id, address, image);
   }
-  if (!image || address != get_resource_address(owner)) {
-    pinned_pages_[{owner, address}] = std::move(image);
+  if (!image || address != get_resource_address(resource_id)) {
+    pinned_pages_[{resource_id, address}] = std::move(image);
   }
   co_return {};
 }
@@ -386,242 +326,13 @@ Bytes Transaction::take_image_buffer() {
   return image;
 }
 
-void Transaction::write_image(ResourceId owner, uint64_t address, Bytes image) {
-  CHECK(get_guard(owner).get_mode() == LockMode::kExclusive);
+void Transaction::write_image(ResourceId resource_id, uint64_t address, Bytes image) {
+  CHECK(get_guard(resource_id).get_mode() == LockMode::kExclusive);
   const auto buffered = std::ranges::find(pages_, address, &BufferedPage::address);
   if (buffered == pages_.end()) {
-    pages_.push_back({owner, address, std::move(image)});
+    pages_.push_back({resource_id, address, std::move(image)});
   } else {
     buffered->image = std::move(image);
-  }
-}
-
-void Transaction::free_page(ResourceId owner, uint64_t address, ChunkKind kind) {
-  const PageType type = kind == ChunkKind::kInodes ? PageType::kFreedInode : PageType::kFreedPage;
-  write_image(owner, address, encode_empty_page(type));
-  free_run({address, 1, kind});
-}
-
-void Transaction::free_available_units(ChunkKind kind) {
-  const std::vector<Run>& runs = ledger_->get_available_runs(kind);
-  while (!runs.empty() && claims_.size() < Ledger::kMaxFreedRunCount) {
-    ledger_->claim_units(kind, runs.front().unit_count, claims_);
-  }
-  for (Claim& claim : claims_) {
-    claim.used_unit_count = claim.run.unit_count;
-    free_run(claim.run);
-  }
-}
-
-uint64_t Transaction::count_unused_units(ChunkKind kind) const {
-  uint64_t unit_count = 0;
-  for (const Claim& claim : claims_) {
-    unit_count += claim.run.kind == kind ? claim.run.unit_count - claim.used_unit_count : 0;
-  }
-  return unit_count;
-}
-
-Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
-  const uint64_t unused_count = count_unused_units(kind);
-  if (unused_count >= unit_count) {
-    return unit_count;
-  }
-  const uint64_t missing_count = unit_count - unused_count;
-  if (ledger_->get_available_unit_count(kind) >= missing_count) {
-    ledger_->claim_units(kind, missing_count, claims_);
-    return unit_count;
-  }
-  if (unused_count > 0 && has_short_claim_[kind]) {
-    return unused_count;
-  }
-  precondition_ = [=, this] { return wait_for_claim(kind, missing_count); };
-  return make_error(kRestart);
-}
-
-Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
-  claim_wait_count.add();
-  const uint64_t expected_count = count_unused_units(kind) + unit_count;
-  ClaimRequest request{
-      .kind = kind, .unit_count = unit_count, .claims = &claims_, .start_time = get_time()};
-  ledger_->claim_requests.push_back(request);
-  ledger_->reservation_changed.notify_all();
-  co_await request.completed.wait();
-  // A write may have claimed all free blocks as data before it needs an extent node. Its next run
-  // is shorter.
-  if (kind == ChunkKind::kPages && !request.status && request.status.error().code == ENOSPC &&
-      count_unused_units(ChunkKind::kData) > 1) {
-    const auto is_data = [](const Claim& claim) { return claim.run.kind == ChunkKind::kData; };
-    std::vector<Claim> data_claims;
-    std::ranges::copy_if(claims_, std::back_inserter(data_claims), is_data);
-    std::erase_if(claims_, is_data);
-    ledger_->release_claims(data_claims);
-    co_return co_await wait_for_claim(kind, unit_count);
-  }
-  has_short_claim_[kind] = count_unused_units(kind) < expected_count;
-  co_return request.status;
-}
-
-Run Transaction::allocate_run(ChunkKind kind, uint64_t max_unit_count) {
-  const auto claim = std::ranges::find_if(claims_, [&](const Claim& candidate) {
-    return candidate.run.kind == kind && candidate.used_unit_count < candidate.run.unit_count;
-  });
-  CHECK(claim != claims_.end());
-  const auto unit_count = static_cast<uint32_t>(
-      std::min<uint64_t>(max_unit_count, claim->run.unit_count - claim->used_unit_count));
-  const uint64_t address = claim->run.address + claim->used_unit_count * get_unit_bytes(kind);
-  claim->used_unit_count += unit_count;
-  return {address, unit_count, kind};
-}
-
-Result<uint64_t> Transaction::allocate_unit(ChunkKind kind) {
-  TRY(claim_units(kind, 1));
-  return allocate_run(kind, 1).address;
-}
-
-Task<Status> Transaction::run_preparations() {
-  for (Task<Status>& preparation : std::exchange(preparations_, {})) {
-    CO_TRY(co_await preparation);
-  }
-  co_return {};
-}
-
-bool Transaction::is_ready_to_finish() {
-  return (pages_.empty() || has_journal_capacity_ || session_.journal->has_capacity()) &&
-         !session_.is_unmounting && session_.node.membership->has_lease();
-}
-
-Task<> Transaction::wait_until_ready_to_finish() {
-  if (session_.is_unmounting) {
-    co_await sleep_until(Instant::max());
-  } else if (!pages_.empty() && !has_journal_capacity_ && !session_.journal->has_capacity()) {
-    co_await session_.journal->wait_for_capacity();
-    has_journal_capacity_ = true;
-  } else {
-    co_await session_.node.membership->wait_for_lease();
-  }
-}
-
-bool Transaction::check_ledger_capacity() {
-  // Claims may have divided runs since the body read the capacity. Its next run reserves less.
-  if (!ledger_->has_reservation_capacity(ledger_changes.reserved.size())) {
-    return false;
-  }
-  const size_t freed_count = ledger_changes.freed.size();
-  CHECK(freed_count <= Ledger::kMaxFreedRunCount);
-  if (!ledger_->has_free_queue_capacity(freed_count)) {
-    precondition_ = [=, this] { return wait_for_free_queue(*ledger_, freed_count); };
-  } else if (const std::optional<Orphan> orphan = ledger_changes.added_orphan;
-             orphan && !can_add_orphan(session_, *ledger_, *orphan,
-                                       get_guard(get_inode_resource(get_inode_id(*orphan))))) {
-    precondition_ = [=, this] { return wait_for_orphan_table(session_, *ledger_, *orphan); };
-  }
-  return !precondition_;
-}
-
-bool Transaction::try_commit(Completion& completion) {
-  CHECK(!has_missing_lock_ && page_requests_.empty() && !task_ && !absorbable_request_);
-  if (!std::ranges::all_of(commit_conditions_, [](const auto& holds) { return holds(); })) {
-    failed_condition_count.add();
-    return false;
-  }
-  if (!(pages_.empty() && ledger_changes.empty()) && !session_.journal->has_backing()) {
-    precondition_ = [this] { return session_.journal->allocate_backing(); };
-    return false;
-  }
-  if (ledger_ != nullptr && !(claims_.empty() && ledger_changes.empty())) {
-    if (!check_ledger_capacity()) {
-      return false;
-    }
-    ledger_->apply_changes(
-        claims_, ledger_changes,
-        [this](uint64_t address, Bytes image) {
-          pages_.push_back({ledger_->get_resource(), address, std::move(image)});
-        },
-        claims_.empty() ? Bytes() : take_image_buffer());
-  }
-  if (!pages_.empty()) {
-    append_to_journal();
-    completion.has_appended = true;
-  }
-  if (is_durability_required_) {
-    depend_on_record(session_.journal->get_appended_sequence());
-  }
-  if (referenced_inode_) {
-    completion.reference.emplace(session_.node.references, *referenced_inode_);
-  }
-  for (const HeldLock& held : locks_) {
-    if (held.returns_after_commit) {
-      return_lock(held);
-    }
-  }
-  for (const auto& action : commit_actions_) {
-    action();
-  }
-  return true;
-}
-
-uint64_t Transaction::get_undurable_dependency() const {
-  return dependency_ != 0 && dependency_ > session_.journal->get_durable_sequence() ? dependency_
-                                                                                    : 0;
-}
-
-void Transaction::return_lock(const HeldLock& held) {
-  if (held.may_defer_return && !session_.node.options.optimizations.disables_deferred_return) {
-    session_.journal->write_home_with_next_record(held.resource);
-    held.guard.return_with_next_request();
-  } else {
-    held.guard.return_when_idle();
-  }
-}
-
-void Transaction::append_to_journal() {
-  commit_count.add();
-  Journal& journal = *session_.journal;
-  const uint64_t version = ++session_.highest_version;
-  SmallVector<PageUpdate, 6> updates;
-  for (BufferedPage& page : pages_) {
-    seal_page(page.image, page.address, version, session_.superblock.volume_id);
-    updates.push_back({page.owner, share_bytes(page.image)});
-    if (const HeldLock* held = find_lock(page.owner)) {
-      LockCache& cache = held->guard.get_cache();
-      cache.is_modified = true;
-      // For a newly allocated page, the cache can hold an image from an earlier use of the block.
-      if (page.address == get_resource_address(page.owner) &&
-          std::ranges::none_of(claims_, [&](const Claim& claim) {
-            return page.address >= claim.run.address && page.address < claim.run.get_end();
-          })) {
-        updates.back().base = cache.value;
-      }
-    }
-    cache_image(page.owner, page.address, updates.back().image);
-  }
-  const uint64_t sequence = journal.append(updates, data_);
-  if (reported_caller_ != nullptr && reported_caller_->on_change_journaled) {
-    reported_caller_->on_change_journaled(
-        {journal.get_id(), sequence, referenced_inode_.value_or(InodeId()), written_byte_count});
-  }
-
-  if (has_caller) {
-    session_.last_call_sequence = sequence;
-  }
-
-  // A background change, such as a split, must not reveal the undurable change that it builds on.
-  if ((has_caller && !is_bug_planted(PlantedBug::kReturnBeforeDurable)) ||
-      is_durability_required_ || dependency_ > journal.get_durable_sequence()) {
-    hide_until_durable(sequence);
-  }
-}
-
-void Transaction::hide_until_durable(uint64_t sequence) {
-  dependency_ = sequence;
-  for (const BufferedPage& page : pages_) {
-    if (const HeldLock* held = find_lock(page.owner)) {
-      held->guard.get_cache().visible_sequence = sequence;
-    }
-  }
-  for (const NameKey& name : changed_names_) {
-    session_.hidden_name_changes.record_change(name, sequence,
-                                               session_.journal->get_durable_sequence());
   }
 }
 

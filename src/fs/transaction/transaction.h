@@ -137,9 +137,9 @@ class Transaction : public TransactionAnnotations {
     locks_.push_back({resource, guard.get_mode(), std::move(guard)});
   }
 
-  // Returns the image of a page under the held lock `owner`, or no bytes if the page is invalid.
-  // The view is valid until the body changes that page or returns.
-  Result<ByteSpan> read_image(ResourceId owner, uint64_t address, uint64_t page_bytes);
+  // Returns the image of a page under the held lock `resource_id`, or no bytes if the page is
+  // invalid. The view is valid until the body changes that page or returns.
+  Result<ByteSpan> read_image(ResourceId resource_id, uint64_t address, uint64_t page_bytes);
   // acquire_lock, and then read_image for the page that `resource` names.
   Result<ByteSpan> read_locked_image(ResourceId resource, LockMode mode, uint64_t page_bytes);
   // Bounds the memory of a long scan, and invalidates all views.
@@ -147,8 +147,8 @@ class Transaction : public TransactionAnnotations {
 
   // Fails with EIO unless the page is valid and has the expected type.
   template <typename PageT>
-  Result<PageT> read_page(ResourceId owner, uint64_t address) {
-    auto page = PageT::decode(TRY(read_image(owner, address, get_page_bytes(PageT::kType))));
+  Result<PageT> read_page(ResourceId resource_id, uint64_t address) {
+    auto page = PageT::decode(TRY(read_image(resource_id, address, get_page_bytes(PageT::kType))));
     if (!page) {
       return report_corrupt_page(address);
     }
@@ -157,8 +157,9 @@ class Transaction : public TransactionAnnotations {
 
   // Returns an empty vector for the argument of write_image, usually with enough capacity.
   Bytes take_image_buffer();
-  // Requires `owner` in kExclusive, and that the page has been read unless it is newly allocated.
-  void write_image(ResourceId owner, uint64_t address, Bytes image);
+  // Requires `resource_id` in kExclusive, and that the page has been read unless it is newly
+  // allocated.
+  void write_image(ResourceId resource_id, uint64_t address, Bytes image);
   void write_data(DataUpdate update) { data_.push_back(std::move(update)); }
 
   // Ensures that allocate_run can supply `unit_count` units and returns that count. Returns a
@@ -176,7 +177,7 @@ class Transaction : public TransactionAnnotations {
   // Frees some of the ledger's available units of `kind`, and all of them if it can.
   void free_available_units(ChunkKind kind);
   // Replaces a page that has been read with a tombstone, and frees it.
-  void free_page(ResourceId owner, uint64_t address, ChunkKind kind);
+  void free_page(ResourceId resource_id, uint64_t address, ChunkKind kind);
 
   // Gives a background transaction the durability that has_caller implies.
   void require_durability() { is_durability_required_ = true; }
@@ -219,7 +220,7 @@ class Transaction : public TransactionAnnotations {
     bool is_held() const { return guard && guard.get_mode() == mode; }
   };
   struct PageRequest {
-    ResourceId owner = 0;
+    ResourceId resource_id = 0;
     uint64_t address = 0;
     uint64_t page_bytes = 0;
   };
@@ -228,7 +229,7 @@ class Transaction : public TransactionAnnotations {
     std::string key;
   };
   struct BufferedPage {
-    ResourceId owner = 0;
+    ResourceId resource_id = 0;
     uint64_t address = 0;
     Bytes image;
   };
@@ -264,8 +265,8 @@ class Transaction : public TransactionAnnotations {
   Task<Status> read_requested_pages();
   Task<Status> read_from_disk(PageRequest request);
   ByteSpan record_version(ByteSpan image);
-  void depend_on_pages(ResourceId owner, const LockCache& cache);
-  void cache_image(ResourceId owner, uint64_t address, SharedBytes image);
+  void depend_on_pages(ResourceId resource_id, const LockCache& cache);
+  void cache_image(ResourceId resource_id, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
   bool check_ledger_capacity();

@@ -1,0 +1,167 @@
+// What a transaction takes from its ledger and returns to it.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "fs/transaction/transaction.h"
+
+namespace tandemfs {
+namespace {
+
+Counter claim_wait_count("fs.waits_for_reservation");
+Counter free_queue_wait_count("fs.waits_for_free_queue");
+Counter orphan_table_wait_count("fs.waits_for_orphan_table");
+
+// The entries of an orphan table that cannot grow which open files may not take. The removal of
+// closed files can then still free space.
+constexpr size_t kClosedOrphanEntryCount = 16;
+
+Task<Status> wait_for_free_queue(Ledger& ledger, size_t run_count) {
+  free_queue_wait_count.add();
+  while (!ledger.has_free_queue_capacity(run_count)) {
+    ledger.free_queue_changed.notify_all();
+    co_await ledger.free_queue_waiters.wait();
+    if (ledger.unreturned_run_count + run_count > FreeQueuePage::kCapacity) {
+      co_return make_error(EIO);
+    }
+  }
+  co_return {};
+}
+
+bool has_unreserved_orphan_entry(const Ledger& ledger) {
+  return ledger.get_orphan_count() + kClosedOrphanEntryCount < ledger.orphans.get_capacity();
+}
+
+// `guard` is of the inode's lock, or empty.
+bool can_add_orphan(const TransactionContext& session, const Ledger& ledger, const Orphan& orphan,
+                    const LockGuard& guard) {
+  if (orphan.is_truncation != 0 || has_unreserved_orphan_entry(ledger)) {
+    return ledger.has_orphan_capacity(orphan.is_truncation != 0);
+  }
+  return ledger.has_orphan_capacity(/*is_truncation=*/false) && guard &&
+         !guard.may_have_subscribers() &&
+         !session.has_size_subscriber(get_inode_resource(get_inode_id(orphan)));
+}
+
+// The table stays full only if all its inodes are open. The timeout outlasts a recovery.
+Task<Status> wait_for_orphan_table(TransactionContext& session, Ledger& ledger, Orphan orphan) {
+  orphan_table_wait_count.add();
+  const InodeId inode = get_inode_id(orphan);
+  const Duration timeout = 10 * session.node.options.cluster.lease;
+  co_await session.query_size_subscribers(inode);
+  while (!can_add_orphan(
+      session, ledger, orphan,
+      session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive))) {
+    if (!co_await ledger.orphan_removed.wait_for(timeout)) {
+      spdlog::error("cannot unlink: all {} entries of the orphan table are referenced inodes",
+                    ledger.get_orphan_count());
+      co_return make_error(ENOSPC);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+void Transaction::free_page(ResourceId resource_id, uint64_t address, ChunkKind kind) {
+  const PageType type = kind == ChunkKind::kInodes ? PageType::kFreedInode : PageType::kFreedPage;
+  write_image(resource_id, address, encode_empty_page(type));
+  free_run({address, 1, kind});
+}
+
+void Transaction::free_available_units(ChunkKind kind) {
+  const std::vector<Run>& runs = ledger_->get_available_runs(kind);
+  while (!runs.empty() && claims_.size() < Ledger::kMaxFreedRunCount) {
+    ledger_->claim_units(kind, runs.front().unit_count, claims_);
+  }
+  for (Claim& claim : claims_) {
+    claim.used_unit_count = claim.run.unit_count;
+    free_run(claim.run);
+  }
+}
+
+uint64_t Transaction::count_unused_units(ChunkKind kind) const {
+  uint64_t unit_count = 0;
+  for (const Claim& claim : claims_) {
+    unit_count += claim.run.kind == kind ? claim.run.unit_count - claim.used_unit_count : 0;
+  }
+  return unit_count;
+}
+
+Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
+  const uint64_t unused_count = count_unused_units(kind);
+  if (unused_count >= unit_count) {
+    return unit_count;
+  }
+  const uint64_t missing_count = unit_count - unused_count;
+  if (ledger_->get_available_unit_count(kind) >= missing_count) {
+    ledger_->claim_units(kind, missing_count, claims_);
+    return unit_count;
+  }
+  if (unused_count > 0 && has_short_claim_[kind]) {
+    return unused_count;
+  }
+  precondition_ = [=, this] { return wait_for_claim(kind, missing_count); };
+  return make_error(kRestart);
+}
+
+Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
+  claim_wait_count.add();
+  const uint64_t expected_count = count_unused_units(kind) + unit_count;
+  ClaimRequest request{
+      .kind = kind, .unit_count = unit_count, .claims = &claims_, .start_time = get_time()};
+  ledger_->claim_requests.push_back(request);
+  ledger_->reservation_changed.notify_all();
+  co_await request.completed.wait();
+  // A write may have claimed all free blocks as data before it needs an extent node. Its next run
+  // is shorter.
+  if (kind == ChunkKind::kPages && !request.status && request.status.error().code == ENOSPC &&
+      count_unused_units(ChunkKind::kData) > 1) {
+    const auto is_data = [](const Claim& claim) { return claim.run.kind == ChunkKind::kData; };
+    std::vector<Claim> data_claims;
+    std::ranges::copy_if(claims_, std::back_inserter(data_claims), is_data);
+    std::erase_if(claims_, is_data);
+    ledger_->release_claims(data_claims);
+    co_return co_await wait_for_claim(kind, unit_count);
+  }
+  has_short_claim_[kind] = count_unused_units(kind) < expected_count;
+  co_return request.status;
+}
+
+Run Transaction::allocate_run(ChunkKind kind, uint64_t max_unit_count) {
+  const auto claim = std::ranges::find_if(claims_, [&](const Claim& candidate) {
+    return candidate.run.kind == kind && candidate.used_unit_count < candidate.run.unit_count;
+  });
+  CHECK(claim != claims_.end());
+  const auto unit_count = static_cast<uint32_t>(
+      std::min<uint64_t>(max_unit_count, claim->run.unit_count - claim->used_unit_count));
+  const uint64_t address = claim->run.address + claim->used_unit_count * get_unit_bytes(kind);
+  claim->used_unit_count += unit_count;
+  return {address, unit_count, kind};
+}
+
+Result<uint64_t> Transaction::allocate_unit(ChunkKind kind) {
+  TRY(claim_units(kind, 1));
+  return allocate_run(kind, 1).address;
+}
+
+bool Transaction::check_ledger_capacity() {
+  // Claims may have divided runs since the body read the capacity. Its next run reserves less.
+  if (!ledger_->has_reservation_capacity(ledger_changes.reserved.size())) {
+    return false;
+  }
+  const size_t freed_count = ledger_changes.freed.size();
+  CHECK(freed_count <= Ledger::kMaxFreedRunCount);
+  if (!ledger_->has_free_queue_capacity(freed_count)) {
+    precondition_ = [=, this] { return wait_for_free_queue(*ledger_, freed_count); };
+  } else if (const std::optional<Orphan> orphan = ledger_changes.added_orphan;
+             orphan && !can_add_orphan(session_, *ledger_, *orphan,
+                                       get_guard(get_inode_resource(get_inode_id(*orphan))))) {
+    precondition_ = [=, this] { return wait_for_orphan_table(session_, *ledger_, *orphan); };
+  }
+  return !precondition_;
+}
+
+}  // namespace tandemfs
