@@ -35,6 +35,7 @@ enum class PlantedBug {
   kApplyDeltasAcrossGap,
   kForgetChangedSectors,
   kKeepStagedOrphan,
+  kIgnoreEventOrder,
   kKeepCachedEntries,
   kKeepCachedAttributes,
   kIgnoreLostCreate,

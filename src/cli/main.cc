@@ -58,6 +58,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_grow_command(app, exit_code);
   add_snapshot_command(app, exit_code);
   add_fsck_command(app, exit_code);
+  add_watch_command(app, exit_code);
   add_import_command(app, exit_code);
   add_bench_command(app, exit_code);
   add_cluster_command(app, exit_code);

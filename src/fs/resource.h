@@ -22,6 +22,7 @@ enum class ResourceClass : uint8_t {
   kRegion,
   kMerge,  // Outside the order: it is taken before any other lock, and by no transaction.
   kMove,   // Outside the order; see move_watcher.h.
+  kWatch,  // Outside the order; see name_event_protocol.h.
 };
 
 inline constexpr int kResourceClassShift = 56;

@@ -60,6 +60,20 @@ struct tandemfs_operation {
 /* A directory, prepared so that a call takes one request. It is an open file of its mount. */
 struct tandemfs_channel;
 
+enum tandemfs_event_kind {
+  TANDEMFS_RESCAN = 1, /* List the directory: the watch has started, or may have lost events. */
+  TANDEMFS_ADDED,      /* The name has a new file. */
+  TANDEMFS_REMOVED
+};
+
+struct tandemfs_event {
+  enum tandemfs_event_kind kind;
+  char name[256]; /* Empty for TANDEMFS_RESCAN. */
+};
+
+/* The changes of a directory's names by all nodes. One thread at a time may use it. */
+struct tandemfs_watch;
+
 /* NOLINTEND(readability-identifier-naming) */
 
 /* Stores `size` bytes as the file `name` in `directory`, a descriptor or AT_FDCWD. */
@@ -77,6 +91,12 @@ int tandemfs_channel_put(struct tandemfs_channel* channel, const char* name, con
  * is the error of the first. */
 int tandemfs_run_batch(struct tandemfs_channel* channel, struct tandemfs_operation* operations,
                        size_t operation_count);
+
+/* Returns NULL with errno set on failure, which is EOPNOTSUPP on another filesystem. */
+struct tandemfs_watch* tandemfs_open_watch(int directory);
+void tandemfs_close_watch(struct tandemfs_watch* watch);
+/* Returns 1 with an event, or 0 after `timeout_ms`, which is negative for no timeout. */
+int tandemfs_read_event(struct tandemfs_watch* watch, struct tandemfs_event* event, int timeout_ms);
 
 #ifdef __cplusplus
 }

@@ -60,6 +60,9 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
   Task<bool> broadcast(ResourceId resource, uint64_t argument) override {
     return table_.broadcast(resource, argument);
   }
+  Task<bool> broadcast_message(ResourceId resource, ByteSpan message) override {
+    return table_.broadcast_message(resource, message);
+  }
   Task<> broadcast_to_all_holders(ResourceId resource, uint64_t argument) override {
     return table_.broadcast_to_all_holders(resource, argument);
   }

@@ -47,6 +47,11 @@ class LockOwner {
   virtual Task<bool> handle_broadcast(ResourceId /*resource*/, uint64_t /*argument*/) {
     co_return false;
   }
+  // The same for LockClient::broadcast_message.
+  virtual Task<bool> handle_broadcast_message(
+      ResourceId /*resource*/, Bytes /*message*/) {  // NOLINT(performance-unnecessary-value-param)
+    co_return false;
+  }
   // Whether the server should keep the value of a lock that this node evicts.
   virtual bool is_evicted_value_useful(ResourceId /*resource*/, const LockCache& /*cache*/) {
     return false;
@@ -250,6 +255,9 @@ class LockClient {
   virtual Task<bool> broadcast(ResourceId resource, uint64_t argument) = 0;
   // The same, but it also reaches the holders that are no subscribers.
   virtual Task<> broadcast_to_all_holders(ResourceId resource, uint64_t argument) = 0;
+  // Reaches all other holders with more than 8 and up to kMaxBroadcastMessageBytes bytes. Returns
+  // whether one is a subscriber.
+  virtual Task<bool> broadcast_message(ResourceId resource, ByteSpan message) = 0;
 
   // Applications' file locks, which share the connections and the lifetime of the admission.
   virtual NodeFileLocks& get_file_locks() = 0;

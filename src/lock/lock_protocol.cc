@@ -46,6 +46,10 @@ bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
     case LockFrameType::kLengthQuery:
     case LockFrameType::kLengthReply:
       return tail_bytes >= sizeof(uint64_t) && tail_bytes <= sizeof(uint64_t) + kMaxValueBytes;
+    case LockFrameType::kBroadcastQuery:
+    case LockFrameType::kBroadcastNotice:
+      return tail_bytes >= sizeof(BroadcastTail) &&
+             tail_bytes <= sizeof(uint64_t) + kMaxBroadcastMessageBytes;
     default:
       return is_broadcast_frame(type) && tail_bytes == sizeof(BroadcastTail);
   }

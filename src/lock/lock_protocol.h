@@ -75,7 +75,8 @@ enum class LockFrameType : uint16_t {
   kSummaryProbe,  // To a holder: LockMessage, then a uint64_t probe id.
   kChanges,       // From a holder: LockMessage, the probe id or 0, then ChangeSummary.
   kSummaryReply,  // LockMessage, the node's latest answered query id, then CollectedChanges.
-  // Each of these is a LockMessage and a BroadcastTail.
+  // Each of these is a LockMessage and a BroadcastTail. In the first two, a longer message can
+  // replace the argument.
   kBroadcastQuery,   // From a node: its query id and the argument.
   kBroadcastNotice,  // To a holder: the broadcast's id and that argument.
   kBroadcastAnswer,  // From the holder: the broadcast's id, and 1 for a subscriber.

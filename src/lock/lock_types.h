@@ -15,4 +15,6 @@ enum class LockMode : uint8_t {
   kExclusive,
 };
 
+inline constexpr size_t kMaxBroadcastMessageBytes = 16384;
+
 }  // namespace tandemfs

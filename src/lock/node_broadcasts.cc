@@ -30,10 +30,20 @@ Task<> NodeLockTable::broadcast_to_all_holders(ResourceId resource, uint64_t arg
   }
 }
 
-Task<> NodeLockTable::answer_broadcast(ResourceId resource, BroadcastTail notice) {
-  const bool is_subscriber = co_await owner_.handle_broadcast(resource, notice.value);
+Task<bool> NodeLockTable::broadcast_message(ResourceId resource, ByteSpan message) {
+  CHECK(message.size() > sizeof(uint64_t) && message.size() <= kMaxBroadcastMessageBytes);
+  const SharedBytes reply = co_await run_query(LockFrameType::kBroadcastQuery, resource, message);
+  co_return ByteReader(*reply).read_struct<uint64_t>() != 0;
+}
+
+Task<> NodeLockTable::answer_broadcast(ResourceId resource, uint64_t id, Bytes argument) {
+  Task<bool> handler =
+      argument.size() == sizeof(uint64_t)
+          ? owner_.handle_broadcast(resource, *ByteReader(argument).read_struct<uint64_t>())
+          : owner_.handle_broadcast_message(resource, std::move(argument));
+  const bool is_subscriber = co_await handler;
   send_message(LockFrameType::kBroadcastAnswer, {resource},
-               get_struct_bytes(BroadcastTail{notice.id, is_subscriber ? 1U : 0U}));
+               get_struct_bytes(BroadcastTail{id, is_subscriber ? 1U : 0U}));
 }
 
 }  // namespace tandemfs

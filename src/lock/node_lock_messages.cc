@@ -150,9 +150,8 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
       handle_notice(frame.message.resource);
       return {};
     case LockFrameType::kBroadcastNotice:
-      tasks_.spawn(
-          answer_broadcast(frame.message.resource,
-                           {frame.query_id, *ByteReader(frame.value).read_struct<uint64_t>()}));
+      tasks_.spawn(answer_broadcast(frame.message.resource, frame.query_id,
+                                    {frame.value.begin(), frame.value.end()}));
       return {};
     case LockFrameType::kBroadcastReply:
       handle_query_reply(LockFrameType::kBroadcastQuery, frame);

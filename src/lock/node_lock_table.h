@@ -45,6 +45,7 @@ class NodeLockTable {
   void notify_dereferenced(ResourceId resource);
   Task<> wait_until_sole_holder(ResourceId resource);
   Task<bool> broadcast(ResourceId resource, uint64_t argument);
+  Task<bool> broadcast_message(ResourceId resource, ByteSpan message);
   Task<> broadcast_to_all_holders(ResourceId resource, uint64_t argument);
   void close();
 
@@ -111,7 +112,7 @@ class NodeLockTable {
   Status handle_absorption(ResourceId resource);
   void handle_revocation(const LockMessage& message);
   void handle_notice(ResourceId resource);
-  Task<> answer_broadcast(ResourceId resource, BroadcastTail notice);
+  Task<> answer_broadcast(ResourceId resource, uint64_t id, Bytes argument);
   void handle_query_reply(LockFrameType query_type, const ResourceFrame& reply);
   Task<SharedBytes> run_query(LockFrameType type, ResourceId resource, ByteSpan arguments = {});
   // Sets lengths[index] for each of `indexes`, whose resources have one shard.

@@ -14,10 +14,10 @@ Status ServerBroadcasts::start_broadcast(uint32_t slot, const ResourceFrame& que
   if (broadcasts_.size() == kMaxBroadcastCount) {
     return make_error(EPROTO, fmt::format("more than {} pending broadcasts", kMaxBroadcastCount));
   }
-  Broadcast broadcast{query.message.resource, slot, query.query_id,
-                      *ByteReader(query.value).read_struct<uint64_t>()};
+  Broadcast broadcast{
+      query.message.resource, slot, query.query_id, {query.value.begin(), query.value.end()}};
   if (!advance_broadcast(++last_id_, broadcast)) {
-    broadcasts_.emplace(last_id_, broadcast);
+    broadcasts_.emplace(last_id_, std::move(broadcast));
   }
   return {};
 }
@@ -80,8 +80,10 @@ bool ServerBroadcasts::advance_broadcast(uint64_t id, Broadcast& broadcast) {
 }
 
 void ServerBroadcasts::send_notice(uint32_t slot, uint64_t id, const Broadcast& broadcast) {
-  send_frame_(slot, LockFrameType::kBroadcastNotice, {broadcast.resource},
-              get_struct_bytes(BroadcastTail{id, broadcast.argument}));
+  Bytes tail;
+  append_struct(tail, id);
+  append_bytes(tail, broadcast.argument);
+  send_frame_(slot, LockFrameType::kBroadcastNotice, {broadcast.resource}, tail);
 }
 
 }  // namespace tandemfs

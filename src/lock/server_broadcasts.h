@@ -31,7 +31,7 @@ class ServerBroadcasts {
     ResourceId resource = 0;
     uint32_t sender_slot = 0;
     uint64_t query_id = 0;
-    uint64_t argument = 0;
+    Bytes argument;
     std::optional<NodeSet> awaited_nodes;  // Unset until the notices have been sent.
     bool has_subscriber = false;
   };

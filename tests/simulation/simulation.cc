@@ -11,6 +11,7 @@
 #include "simulation/checker/linearizability.h"
 #include "simulation/simulation_log.h"
 #include "simulation/workloads/damaged_read.h"
+#include "simulation/workloads/directory_mirror.h"
 #include "simulation/workloads/workload.h"
 
 namespace tandemfs {
@@ -101,6 +102,7 @@ class Simulation {
     TRY(set_up_workloads());
     TRY(run_workloads());
     TRY(audit_workloads());
+    TRY(check_mirrors());
     TRY(remove_all_files());
     const uint32_t writer = draw_mounted_node();
     TRY(check_damaged_read(cluster_, writer, draw_mounted_node()));
@@ -200,6 +202,23 @@ class Simulation {
     }
   }
 
+  // Its listings are not recorded, so they add no state to the search for a linearization.
+  Task<> run_mirror(const Workload& workload, uint32_t node,
+                    [[maybe_unused]] std::shared_ptr<int> token) {
+    const auto should_stop = [=, this] { return are_mirrors_due_ || cluster_.is_unmounting(node); };
+    const Status status =
+        co_await mirror_directory(cluster_.get_file_system(node), workload, should_stop);
+    if (are_mirrors_due_ && mirror_status_) {
+      mirror_status_ = status;
+    }
+  }
+
+  Status check_mirrors() {
+    are_mirrors_due_ = true;
+    TRY(wait_until("the watches", [this] { return mirror_token_.use_count() == 1; }));
+    return mirror_status_;
+  }
+
   Task<> run_audit(ClientSession& session) { co_await audit_workload(session, SIZE_MAX); }
 
   // Any operation shows that its node has repeated the writes that a fence rolled back.
@@ -269,6 +288,10 @@ class Simulation {
       for (Workload& workload : workloads_) {
         if (!workload.type.shares_directory && get_random().draw_chance(0.4)) {
           spawn_task(node, run_session(workload, node, &Simulation::run_watcher));
+        }
+        if (!workload.type.shares_directory && !workload.type.subdirectories.empty() &&
+            (scenario_.seed + node) % 3 == 0) {
+          cluster_.spawn_client(node, run_mirror(workload, node, mirror_token_));
         }
       }
     };
@@ -373,6 +396,9 @@ class Simulation {
   std::list<Workload> workloads_;
   std::list<Workload> removals_;
   bool is_stopping_ = false;
+  bool are_mirrors_due_ = false;
+  Status mirror_status_;
+  std::shared_ptr<int> mirror_token_ = std::make_shared<int>();
   std::shared_ptr<int> client_token_ = std::make_shared<int>();
 };
 

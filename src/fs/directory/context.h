@@ -5,6 +5,7 @@
 #include "fs/allocation/context.h"
 #include "fs/directory/consumption_predictor.h"
 #include "fs/directory/directory_hints.h"
+#include "fs/directory/name_event_subscriber.h"
 #include "fs/directory/name_hash_cache.h"
 
 namespace tandemfs {
@@ -24,6 +25,9 @@ struct DirectoryContext : AllocationContext {
   DirectoryHints hints;
   NameHashCache name_hashes;
   ConsumptionPredictor consumption;
+  NameEventPublisher name_event_publisher{
+      *this, [this](ByteSpan batch) { return name_event_subscriber.handle_batch(batch); }};
+  NameEventSubscriber name_event_subscriber{*this, name_event_publisher};
   // For each directory with a merge in progress, further arguments of schedule_bucket_merge.
   std::map<InodeId, std::map<uint64_t, int64_t>> pending_merges;
   // Until when each directory, by inode number, is expected to consist mostly of empty buckets.

@@ -86,6 +86,10 @@ Status set_directory_entry(const Directory& directory, HashedName name,
   }
   transaction.write_image(bucket.resource, bucket.get_address(), std::move(image));
   transaction.record_name_change({id.number, hash});
+  // A watch can start between this run of the body and the commit.
+  transaction.run_after_commit([&session, id, text = name.text, is_addition = target.has_value()] {
+    session.name_event_publisher.record_change(id, text, is_addition);
+  });
   return {};
 }
 

@@ -6,6 +6,7 @@
 
 #include "fs/allocation/volume_statistics.h"
 #include "fs/coherence/data_change.h"
+#include "fs/coherence/directory_watch.h"
 #include "fs/coherence/file_locks.h"
 #include "fs/coherence/move_watcher.h"
 #include "fs/coherence/page_cache.h"
@@ -374,6 +375,10 @@ class ClusterFileSystem final : public FileSystem {
   std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
                                                uint64_t kernel_inode_id) override {
     return std::make_unique<PageCache>(supervisor_, inode, kernel, kernel_inode_id);
+  }
+
+  std::unique_ptr<DirectoryWatch> watch_directory(InodeId directory) override {
+    return std::make_unique<DirectoryWatch>(supervisor_, directory);
   }
 
   std::unique_ptr<DirectoryListing> open_listing(InodeId directory) override {

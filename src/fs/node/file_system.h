@@ -21,6 +21,7 @@
 
 namespace tandemfs {
 
+class DirectoryWatch;
 class FileLocks;
 class KernelFile;
 class KernelInode;
@@ -161,6 +162,8 @@ class FileSystem {
   virtual std::unique_ptr<PageCache> create_page_cache(InodeId inode, KernelInode& kernel,
                                                        uint64_t kernel_inode_id) = 0;
 
+  // Requires a reference to `directory`. Destroy the watch before the filesystem.
+  virtual std::unique_ptr<DirectoryWatch> watch_directory(InodeId directory) = 0;
   virtual std::unique_ptr<DirectoryListing> open_listing(InodeId directory) = 0;
   // When the next listing of `directory` should start, so that repeated ones leave time for
   // writers.

@@ -28,6 +28,7 @@ Session::Session(LocalNode& local_node, Network& network, std::unique_ptr<BlockC
   node.references.on_dereferenced = [this](ResourceId resource) {
     locks->notify_dereferenced(resource);
   };
+  scope.spawn(name_event_publisher.receive_announcements());
 }
 
 Session::~Session() {

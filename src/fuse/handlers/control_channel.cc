@@ -11,6 +11,7 @@
 #include "fuse/handlers/batch_handler.h"
 #include "fuse/protocol/batch_ioctl_protocol.h"
 #include "fuse/protocol/kernel_protocol.h"
+#include "fuse/protocol/watch_ioctl_protocol.h"
 
 namespace tandemfs {
 namespace {
@@ -62,7 +63,9 @@ std::string_view get_name(const char (&name)[NAME_MAX + 1]) {
 
 bool ControlChannel::answer_control_request(Request& request) {
   const fuse_in_header& header = request.get_header();
-  if (header.opcode == FUSE_LOOKUP) {
+  if (header.opcode == FUSE_RELEASEDIR) {
+    watches_.end_watch(request.get_argument<fuse_release_in>().fh);
+  } else if (header.opcode == FUSE_LOOKUP) {
     if ((header.nodeid & kControlNodeBit) == 0) {
       const bool is_control = is_enabled_ && request.get_name() == kControlDirectoryName;
       if (is_control) {
@@ -119,6 +122,10 @@ HandlerResult ControlChannel::serve_ioctl(Request& request) {
     if (directory != nullptr && command == make_batch_ioctl_command(_IOC_SIZE(command))) {
       return serve_batch(context_, size_limits_, request, directory->inode);
     }
+  }
+  if (is_enabled_ && command == kWatchIoctlCommand &&
+      (request.get_argument<fuse_ioctl_in>().flags & FUSE_IOCTL_DIR) != 0) {
+    return watches_.read_events(request);
   }
   return Status(make_error(ENOTTY));
 }

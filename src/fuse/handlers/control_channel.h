@@ -24,6 +24,7 @@
 #include <set>
 
 #include "fuse/handlers/control_caller.h"
+#include "fuse/handlers/watch_handler.h"
 #include "fuse/process/file_size_limits.h"
 #include "fuse/protocol/rename_ioctl_protocol.h"
 
@@ -40,7 +41,8 @@ class ControlChannel {
   void enable_ioctls() { is_enabled_ = true; }
 
   // Answers `request` and returns true if it concerns a control file or directory,
-  // except for IOCTL. No other handler therefore meets the ID of one.
+  // except for IOCTL. It also ends the watch of a released directory. No other handler therefore
+  // meets the ID of one.
   bool answer_control_request(Request& request);
 
   HandlerResult serve_ioctl(Request& request);
@@ -61,6 +63,7 @@ class ControlChannel {
   MountContext& context_;
   bool is_enabled_ = false;
   FileSizeLimits size_limits_;
+  WatchHandler watches_{context_};
   std::multiset<OpenControl> open_controls_;
   boost::unordered_flat_map<uint64_t, std::multiset<OpenControl>::iterator> handles_;
   uint64_t next_handle_ = generate_random() >> 1;

@@ -1,0 +1,68 @@
+#include "fuse/handlers/watch_handler.h"
+
+#include <climits>
+
+#include "fuse/protocol/watch_ioctl_protocol.h"
+
+namespace tandemfs {
+namespace {
+
+// Of all mounts of the node. Each watched directory costs every node of the cluster a task.
+constexpr size_t kMaxWatchCount = 256;
+
+size_t watch_count = 0;
+
+Task<> wait_for_event(NameEventQueue& queue, int timeout_ms) {
+  co_await queue.wait_for_event(
+      timeout_ms < 0 ? Instant::max() : get_time() + std::chrono::milliseconds(timeout_ms));
+}
+
+Bytes take_events(NameEventQueue& queue) {
+  Bytes reply(sizeof(fuse_ioctl_out));
+  const auto count_event_bytes = [&] { return reply.size() - sizeof(fuse_ioctl_out); };
+  while (!queue.empty() &&
+         count_event_bytes() + sizeof(WatchEventHeader) + NAME_MAX <= sizeof(WatchIoctl)) {
+    const NameEvent event = queue.take_event();
+    append_struct(reply, WatchEventHeader{static_cast<uint8_t>(event.kind),
+                                          static_cast<uint8_t>(event.name.size())});
+    append_bytes(reply, as_byte_span(event.name));
+  }
+  const fuse_ioctl_out header{.result = static_cast<int32_t>(count_event_bytes())};
+  std::ranges::copy(get_struct_bytes(header), reply.begin());
+  return reply;
+}
+
+}  // namespace
+
+WatchHandler::~WatchHandler() { watch_count -= watches_.size(); }
+
+Task<Status> WatchHandler::read_events(Request& request) {
+  const uint64_t handle = request.get_argument<fuse_ioctl_in>().fh;
+  if (!watches_.contains(handle)) {
+    if (watch_count == kMaxWatchCount) {
+      co_return make_error(EMFILE);
+    }
+    ++watch_count;
+    watches_[handle] = context_.file_system.watch_directory(context_.get_inode(request));
+  }
+  DirectoryWatch& watch = *watches_.at(handle);
+  if (!watch.has_failed() && watch.get_queue().empty()) {
+    const auto timeout_ms =
+        *ByteReader(request.get_payload<fuse_ioctl_in>()).read_struct<int32_t>();
+    TaskScope interruption;
+    request.interruption = &interruption;
+    if (request.is_interrupted) {
+      interruption.close();
+    }
+    const auto result = co_await interruption.run(wait_for_event(watch.get_queue(), timeout_ms));
+    request.interruption = nullptr;
+    if (!result) {
+      co_return make_error(EINTR);
+    }
+  }
+  co_return watch.has_failed() ? make_error(EIO) : request.reply(take_events(watch.get_queue()));
+}
+
+void WatchHandler::end_watch(uint64_t handle) { watch_count -= watches_.erase(handle); }
+
+}  // namespace tandemfs
