@@ -33,6 +33,18 @@ Two nodes' batches overtake each other: 120 simulator seeds had 3,549 overtaken 
 Only the writer can tell that a batch has exceeded that time, from its reply, and it then reports a loss. Before a rescan, the announcement waits for all earlier batches. An old event
 could otherwise follow the listing, while the later one of its name has been lost.
 
+## Cost
+
+Four nodes made 7,500 puts at 2,500 a second into one directory, alternately without and with `tandemfs watch` on one of them, on a busy machine. Each watched run printed 7,500 additions and one rescan.
+
+| | Without | With |
+| --- | --- | --- |
+| Median latency, ms | 1.42, 1.44, 1.42 | 1.41, 1.42, 1.42 |
+| Sends for each put, verification included | 10.7, 10.8, 11.0 | 11.1, 11.1, 11.1 |
+| CPU µs of all daemons, the same | 393, 428, 426 | 438, 451, 445 |
+
+The CPU time includes the watcher's node and differs by 4 to 12%, about as much as the runs do. The loss of a closed loop at the peak has not been measured.
+
 ## Tests
 
 `WatchTest` in the simulator and on real mounts. In every simulation, a third of the nodes keep a copy of a directory from events alone, which must equal the last listing. The planted bug `kIgnoreEventOrder`
