@@ -1,4 +1,4 @@
-// opendir(3) scans a large directory outside the kernel's locks.
+// A pass over a large directory begins at its first readdir(3), and not at opendir(3).
 
 #include <dirent.h>
 
@@ -41,13 +41,11 @@ class LargeListingTest : public FaultFixture {
   }
 
   Stream open_stream() const { return {opendir((get_mount(0) / "large").c_str()), closedir}; }
-  uint64_t count_prefetched_passes() { return query_counter("node-0", "fuse.prefetched_listings"); }
 };
 
 TEST_F(LargeListingTest, FirstReadShowsEachChangeAfterOpendirOfAQuietDirectory) {
   create_large_directory();
   EXPECT_EQ(read_names(open_stream()).size(), kFileCount + 2);
-  EXPECT_EQ(count_prefetched_passes(), 1);
   const Stream stream = open_stream();
   write_file(get_mount(1) / "large/late", "");
   const std::set<std::string> names = read_names(stream);
@@ -74,7 +72,27 @@ TEST_F(LargeListingTest, ListingOfABusyDirectoryHasEachFileFromBeforeAnFstat) {
       ASSERT_TRUE(names.contains(std::to_string(index))) << index << " of " << min_count;
     }
   }
-  EXPECT_GT(count_prefetched_passes(), 0);
+}
+
+// Bug 300. The kernel sends no request for rewinddir(3).
+TEST_F(LargeListingTest, RewoundListingOfABusyDirectoryShowsARenameAfterOpendir) {
+  create_large_directory();
+  const Path path = get_mount(1) / "large";
+  const auto get_token_name = [](int round) { return fmt::format("token-{}", round); };
+  write_file(path / get_token_name(0), "");
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (size_t index = 0; !stop.stop_requested(); ++index) {
+      write_file(path / std::to_string(index), "");
+    }
+  });
+  for (int round = 0; round < 20; ++round) {
+    const Stream stream = open_stream();
+    fs::rename(path / get_token_name(round), path / get_token_name(round + 1));
+    rewinddir(stream.get());
+    const std::set<std::string> names = read_names(stream);
+    EXPECT_FALSE(names.contains(get_token_name(round))) << round;
+    EXPECT_TRUE(names.contains(get_token_name(round + 1))) << round;
+  }
 }
 
 }  // namespace

@@ -26,9 +26,9 @@ struct FuseAdapter : MountContext {
 
   MovedDirectories moved_directories{*this};
   LookupHandler lookup_handler{*this, moved_directories};
+  GetattrHandler getattr_handler{*this, moved_directories};
   PendingCreates pending_creates{*this};
   DirectoryHandlers directory_handlers{*this};
-  GetattrHandler getattr_handler{*this, moved_directories, directory_handlers};
   ControlChannel control_channel{*this};
 };
 

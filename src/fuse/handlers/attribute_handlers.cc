@@ -92,7 +92,6 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
   if (!has_current_parent) {
     CO_TRY(co_await moved_directories_.wait_for_current_parent(thread_id, node));
   }
-  CO_TRY(co_await directories_.prefetch_listing(request, attributes));
   co_await context_.walk_barrier.enter_directory(thread_id, node);
   // Later calls may omit this request only if none of the steps above has anything to do for them.
   const bool is_cacheable = period_id != 0 && has_current_parent &&

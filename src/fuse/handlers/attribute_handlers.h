@@ -3,18 +3,15 @@
 // GETATTR, SETATTR, READLINK and STATFS.
 
 #include "fuse/coherence/directory_attributes.h"
-#include "fuse/handlers/directory_handlers.h"
 #include "fuse/handlers/moved_directories.h"
 
 namespace tandemfs {
 
 class GetattrHandler {
  public:
-  GetattrHandler(MountContext& context, MovedDirectories& moved_directories,
-                 DirectoryHandlers& directories)
+  GetattrHandler(MountContext& context, MovedDirectories& moved_directories)
       : context_(context),
         moved_directories_(moved_directories),
-        directories_(directories),
         directory_attributes_(context.file_system) {}
 
   HandlerResult serve_getattr(Request& request);
@@ -25,7 +22,6 @@ class GetattrHandler {
 
   MountContext& context_;
   MovedDirectories& moved_directories_;
-  DirectoryHandlers& directories_;
   DirectoryAttributes directory_attributes_;
 };
 

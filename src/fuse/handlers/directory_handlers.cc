@@ -23,40 +23,11 @@ Task<Status> DirectoryHandlers::open_directory(Request& request) {
   }
   const fuse_open_out file{.fh = next_directory_handle_++};
   if (request.try_reply(get_struct_bytes(file))) {
-    add_handle(context_.nodes.get_node(node), file.fh, /*is_inherited=*/false);
-    if ((flags & O_NONBLOCK) != 0) {
-      new_streams_[request.get_thread_id()] = {node, file.fh,
-                                               get_time() + DirectoryHandle::kMaxReaderDelay};
-    }
+    ++context_.nodes.get_node(node).open_count;
+    directory_handles_.emplace(
+        file.fh, std::make_unique<DirectoryHandle>(context_.connection.get_listings().wrap_listing(
+                     file.fh, context_.file_system.open_listing(inode), /*is_inherited=*/false)));
   }
-  co_return {};
-}
-
-ReadyOrTask<Status> DirectoryHandlers::prefetch_listing(const Request& request,
-                                                        const Attributes& attributes) {
-  constexpr int kMaxStatCount = 2;  // The C library's and the program's.
-  const auto found = new_streams_.find(request.get_thread_id());
-  if (found == new_streams_.end() || found->second.node != request.get_node_id()) {
-    return Status();
-  }
-  NewStream& stream = found->second;
-  if (const auto handle = directory_handles_.find(stream.handle);
-      handle != directory_handles_.end()) {
-    // A permission check of a busy directory has no such attributes, and may precede a change.
-    if (attributes.is_large_directory && ++stream.stat_count <= kMaxStatCount &&
-        get_time() < stream.expiry) {
-      return run_prefetch(request.get_thread_id(), *handle->second, attributes);
-    }
-    handle->second->discard_prefetched_pass();
-  }
-  new_streams_.erase(found);
-  return Status();
-}
-
-Task<Status> DirectoryHandlers::run_prefetch(pid_t thread_id, DirectoryHandle& handle,
-                                             const Attributes& attributes) {
-  co_await handle.prefetch_pass(attributes);
-  new_streams_[thread_id].expiry = get_time() + DirectoryHandle::kMaxReaderDelay;
   co_return {};
 }
 
@@ -74,16 +45,12 @@ Status DirectoryHandlers::release_directory(Request& request) {
 }
 
 void DirectoryHandlers::restore_handle(const HandleRecord& handle) {
-  add_handle(context_.nodes.get_node(handle.node), handle.handle, /*is_inherited=*/true);
-  next_directory_handle_ = std::max(next_directory_handle_, handle.handle + 1);
-}
-
-void DirectoryHandlers::add_handle(const KernelNode& node, uint64_t handle, bool is_inherited) {
+  const KernelNode& node = context_.nodes.get_node(handle.node);
   ++node.open_count;
-  directory_handles_[handle] = std::make_unique<DirectoryHandle>(
-      context_.file_system, node.inode,
-      context_.connection.get_listings().wrap_listing(
-          handle, context_.file_system.open_listing(node.inode), is_inherited));
+  directory_handles_[handle.handle] =
+      std::make_unique<DirectoryHandle>(context_.connection.get_listings().wrap_listing(
+          handle.handle, context_.file_system.open_listing(node.inode), /*is_inherited=*/true));
+  next_directory_handle_ = std::max(next_directory_handle_, handle.handle + 1);
 }
 
 }  // namespace tandemfs
