@@ -1,6 +1,7 @@
 // A pass over a large directory begins at its first readdir(3), and not at opendir(3).
 
 #include <dirent.h>
+#include <fmt/format.h>
 
 #include "known_bugs/fault_fixture.h"
 
