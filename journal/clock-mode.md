@@ -90,7 +90,7 @@ Wrong guesses:
   cut off just before a restart that takes less than a lease. The membership tests check that wait directly.
 - The first test of `restore` passed without the fix. It restored the empty record of a new volume, which is invalid once encoded and so caused the wait anyway.
 
-`stoppable` still pings for every query, with one ping in flight.
+`stoppable` pings with one ping in flight, for each query except those of [inherited-confirmation.md](inherited-confirmation.md).
 
 `KernelLockCycleTest.SendfileBesideALinkInTheRootCausesNoTimeout` fails intermittently, because `link` returns ENOENT. On a loaded machine it did so in 5 of 40
 runs before this change, and in 11 of 40 without pings.

@@ -241,6 +241,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 241 | [`sendfile` on a stopping node returned old data](241-stopping-node-serves-old-pages.md) |
 | 250 | [EIO after a call has taken effect](250-eio-after-a-call-took-effect.md) |
 | 251 | [A longer lease was forgotten when the lock server restarted](251-shortened-lease-is-forgotten.md) |
+| 265 | [EAGAIN for an `open` that had created its file](265-eagain-after-create.md) |
 | 280 | [An older image was accepted although a process could have known](280-older-image-without-a-witness.md) |
 | 290 | [A frozen machine answered stale calls after its node id had moved](290-node-id-moves-from-a-frozen-machine.md) |
 
