@@ -10,7 +10,8 @@ import struct
 import sys
 
 LOOKUP, GETATTR, RENAME, CREATE, RENAME2 = 1, 3, 12, 35, 45
-NAMES = {LOOKUP: "lookup", GETATTR: "getattr", RENAME: "rename", CREATE: "create", RENAME2: "rename"}
+NAMES = {LOOKUP: "lookup", GETATTR: "getattr", CREATE: "create",
+         RENAME: "rename", RENAME2: "rename"}
 # The requests before each of these that are inside its locks, for the owner of the directories.
 LOCKED_REQUEST_COUNTS = {CREATE: 2, RENAME: 4, RENAME2: 4}
 

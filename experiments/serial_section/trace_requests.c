@@ -1,13 +1,14 @@
 // Preloaded into a node, records when it reads and answers each FUSE request, in $TRACE_DIRECTORY.
 
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -43,19 +44,30 @@ static void record_event(uint64_t request_id, uint32_t opcode, uint32_t thread_i
   }
 }
 
-ssize_t read(int file, void* buffer, size_t length) {
-  const ssize_t result = syscall(SYS_read, file, buffer, length);
-  const struct fuse_in_header* header = buffer;
-  if (length > kMinRequestBufferBytes && result >= (ssize_t)sizeof(*header) &&
-      header->len == result) {
-    record_event(header->unique, header->opcode, header->pid);
+// The node reads requests and writes short replies through syscall(2).
+long syscall(long number, ...) {
+  static long (*next_syscall)(long, ...);
+  if (next_syscall == NULL) {
+    next_syscall = dlsym(RTLD_NEXT, "syscall");
+  }
+  va_list list;
+  va_start(list, number);
+  long arguments[6];
+  for (size_t index = 0; index < 6; ++index) {
+    arguments[index] = va_arg(list, long);
+  }
+  va_end(list);
+  const struct fuse_out_header* reply = (void*)arguments[1];
+  if (number == SYS_write && events != NULL && arguments[2] >= (long)sizeof(*reply) &&
+      reply->len == arguments[2]) {
+    record_event(reply->unique, 0, 0);
+  }
+  const long result = next_syscall(number, arguments[0], arguments[1], arguments[2], arguments[3],
+                                   arguments[4], arguments[5]);
+  const struct fuse_in_header* request = (void*)arguments[1];
+  if (number == SYS_read && arguments[2] > kMinRequestBufferBytes &&
+      result >= (long)sizeof(*request) && request->len == result) {
+    record_event(request->unique, request->opcode, request->pid);
   }
   return result;
-}
-
-ssize_t writev(int file, const struct iovec* parts, int part_count) {
-  if (events != NULL && parts[0].iov_len == sizeof(struct fuse_out_header)) {
-    record_event(((const struct fuse_out_header*)parts[0].iov_base)->unique, 0, 0);
-  }
-  return syscall(SYS_writev, file, parts, part_count);
 }
