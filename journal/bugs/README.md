@@ -9,9 +9,7 @@ and [verdict-review.md](verdict-review.md) that of the cases that became [limits
 The [README](../../README.md#known-issues) says what remains of each, worst first. Each has an expected failure:
 search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when the bug shows.
 
-| Bug | Entry |
-| --- | --- |
-| 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
+None is open.
 
 ## Fixed, refused or settled as a limit
 
@@ -46,6 +44,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 27 | [`status` succeeded during an outage](27-status-during-outage.md) |
 | 28 | [A machine with a stopped clock answers stale lookups](28-stopped-clock.md) |
 | 29 | [Races fail for callers that the node cannot inspect](29-unidentified-callers.md) |
+| 30 | [Getcwd gave ENOENT after a move](30-getcwd-after-move.md) |
 | 31 | [The filesystem under the image fills](31-full-backing-store.md) |
 | 32 | [Nodes stayed with a hung block server after a failover](32-failover-from-hung-server.md) |
 | 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
