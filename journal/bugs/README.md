@@ -243,6 +243,7 @@ None is open.
 | 265 | [EAGAIN for an `open` that had created its file](265-eagain-after-create.md) |
 | 280 | [An older image was accepted although a process could have known](280-older-image-without-a-witness.md) |
 | 290 | [A frozen machine answered stale calls after its node id had moved](290-node-id-moves-from-a-frozen-machine.md) |
+| 300 | [A listing missed a rename that had returned](300-rewound-listing-is-stale.md) |
 
 ## Leads
 
