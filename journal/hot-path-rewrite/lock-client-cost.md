@@ -1,6 +1,6 @@
 # What the lock client costs
 
-> Not in the product. This describes the [unreleased rewrite](README.md).
+> This describes the [unreleased rewrite](README.md). The product has [most of it](../lock-client-cost.md).
 
 ## Problem
 
