@@ -238,13 +238,17 @@ class NbdClient final : public BlockClient {
     co_return std::move(call.result);
   }
 
-  // Does nothing while a ping is in flight.
+  // A ping that is still in the send buffer serves the new calls too. Otherwise they wait for the
+  // reply to the one in flight, and then for the next.
   void send_ping() {
     if (auto& ping = sent_requests_[kPingCookie].request; !ping) {
-      sent_pings_.splice(sent_pings_.end(), unsent_pings_);
       ping = nbd::Request{.command = nbd::kPing, .cookie = kPingCookie};
       stream_->send(get_struct_bytes(*ping));
+      ping_flush_count_ = stream_->get_flush_count();
       ping_counter.add();
+    }
+    if (stream_->get_flush_count() == ping_flush_count_) {
+      sent_pings_.splice(sent_pings_.end(), unsent_pings_);
     }
   }
 
@@ -395,8 +399,9 @@ class NbdClient final : public BlockClient {
   nbd::Export export_;
   std::shared_ptr<Failure> failure_ = std::make_shared<Failure>();
   IntrusiveList<Call> unsent_calls_;
-  IntrusiveList<Call> sent_pings_;    // The calls that started before the ping in flight.
+  IntrusiveList<Call> sent_pings_;    // The calls that started before the ping in flight left.
   IntrusiveList<Call> unsent_pings_;  // Those that started after it.
+  uint64_t ping_flush_count_ = 0;     // Of the stream, when that ping entered its send buffer.
   std::array<SentRequest, kPingCookie + 1> sent_requests_;  // Indexed by cookie.
   std::vector<uint32_t> free_cookies_ = std::vector<uint32_t>(nbd::kMaxRequestsInFlight);
   uint64_t bytes_in_flight_ = 0;

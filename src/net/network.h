@@ -32,6 +32,8 @@ class Stream {
   // coroutine, so that the messages of one loop iteration share a system call. A long message may
   // start at once. Does nothing on a closed stream.
   virtual void send(ByteSpan bytes) = 0;
+  // Increases before any byte leaves the send buffer.
+  virtual uint64_t get_flush_count() const = 0;
 
   // Waits until the send buffer holds at most `byte_count` bytes or the stream is closed.
   virtual Task<> wait_for_send_buffer(size_t byte_count) = 0;

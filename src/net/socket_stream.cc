@@ -35,6 +35,8 @@ class SocketStream final : public Stream {
     }
   }
 
+  uint64_t get_flush_count() const override { return flush_count_; }
+
   Task<> wait_for_send_buffer(size_t byte_count) override {
     while (output_.size() + socket_.get_queued_bytes() > byte_count) {
       co_await senders_.wait();
@@ -70,6 +72,7 @@ class SocketStream final : public Stream {
 
   Task<Status> start_tls() override {
     CHECK(!tls_);
+    ++flush_count_;
     socket_.queue_output(output_.get_bytes());
     output_.consume(output_.size());
     // Bytes that were read ahead are handshake input, never authenticated data.
@@ -156,6 +159,7 @@ class SocketStream final : public Stream {
   }
 
   void flush() {
+    ++flush_count_;
     if (!tls_) {
       output_.consume(socket_.write(output_.get_bytes()));
     } else {
@@ -180,6 +184,7 @@ class SocketStream final : public Stream {
   ByteQueue output_;
   WaitQueue senders_;
   std::optional<Error> failure_;
+  uint64_t flush_count_ = 0;
   size_t bytes_since_suspension_ = 0;
   bool is_authenticated_ = false;
 };

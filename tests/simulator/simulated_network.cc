@@ -185,6 +185,7 @@ void SimulatedNetwork::transmit_send_buffers() {
 }
 
 void SimulatedNetwork::transmit_send_buffer(const SocketPointer& socket) {
+  ++socket->flush_count;
   Bytes bytes = std::exchange(socket->unsent, {});
   socket->senders.notify_all();
   const SocketPointer peer = socket->peer.lock();

@@ -20,6 +20,7 @@ struct SimulatedSocket {
   std::weak_ptr<SimulatedSocket> peer;
 
   Bytes unsent;
+  uint64_t flush_count = 0;
   std::deque<Segment> inbound;
   size_t inbound_bytes = 0;
   bool has_held_segments = false;
@@ -39,6 +40,7 @@ class SimulatedStream final : public Stream {
   ~SimulatedStream() override { close(); }
 
   void send(ByteSpan bytes) override;
+  uint64_t get_flush_count() const override { return socket_->flush_count; }
   Task<> wait_for_send_buffer(size_t byte_count) override;
   bool poll_input(size_t byte_count) override;
   WaitQueue& get_input_queue() override { return socket_->receivers; }

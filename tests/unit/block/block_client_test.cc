@@ -1,3 +1,4 @@
+#include "base/counter.h"
 #include "block/nbd_protocol.h"
 #include "protocol_fixture.h"
 
@@ -7,6 +8,24 @@ namespace {
 using namespace std::chrono_literals;
 
 using BlockClientTest = ProtocolFixture;
+
+TEST_F(BlockClientTest, CallsShareAPingOnlyUntilItHasLeft) {
+  const auto client = connect_writer(0);
+  const auto count_pings = [] { return Counter::get_all_values().at("block.client.pings"); };
+  const uint64_t initial_count = count_pings();
+  server_process->pause();
+  const auto first = start(client->confirm_registration());
+  const auto second = start(client->confirm_registration());
+  simulator.run_for(1ms);
+  const auto late = start(client->confirm_registration());
+  simulator.run_for(1ms);
+  server_process->resume();
+  ASSERT_TRUE(simulator.run_until([&] { return first->has_value(); }));
+  EXPECT_TRUE(second->has_value());
+  EXPECT_FALSE(late->has_value());
+  ASSERT_TRUE(simulator.run_until([&] { return late->has_value(); }));
+  EXPECT_EQ(count_pings() - initial_count, 2);
+}
 
 TEST_F(BlockClientTest, WrongKeyFailsWithEacces) {
   SimulatedProcess& other = simulator.create_process("other", {.cluster_key = 7});

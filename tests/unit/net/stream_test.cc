@@ -88,6 +88,16 @@ TEST_P(TransportTest, BatchOfFramesCostsOneSendAndOneRecv) {
   EXPECT_EQ(get_counter("net.recv_calls") - initial_receives, 1);
 }
 
+TEST_P(TransportTest, FlushCountShowsThatBytesHaveLeft) {
+  for (const size_t byte_count : {size_t{1}, kMebibyte}) {
+    const uint64_t flush_count = client_->get_flush_count();
+    client_->send(Bytes(byte_count));
+    EXPECT_EQ(client_->get_flush_count() == flush_count, byte_count == 1);
+    ASSERT_TRUE(loop_.run(server_->receive(byte_count)));
+    EXPECT_GT(client_->get_flush_count(), flush_count);
+  }
+}
+
 TEST_P(TransportTest, ReassemblesFrameThatArrivesByteByByte) {
   const auto send_slowly = [](Stream& stream) -> Task<> {
     for (const uint8_t byte : Bytes{2, 0, 0, 0, 9, 0, 0, 0, 'o', 'k'}) {
