@@ -60,6 +60,7 @@ a lease is fenced as soon as a dead one. No message changes, and safety does not
 
 **Cost.** The first row. The longest single pause that a node survives is 20 ms shorter.
 
-**Limit.** The rule covers a node that lacks CPU time. One behind a slow link, or one that gets 9 turns in a lease and needs more than 13, is not fenced.
+**Open.** The rule covers a node that lacks CPU time. One behind a slow link is not fenced, and costs a waiter one round trip for each lock on its path: `SlowLinkTest` is the expected failure.
+Requiring 9 round trips for a renewal would fix that test, but a slow link of the coordinator would then fence every node. It was not built. A node that gets 9 turns in a lease and needs more than 13 also exceeds the bound.
 
 **Tests.** `StallTest.SlowNodeStallsOthersNoLongerThanADeadOne` is an ordinary test. `SilentNodeTest.NodeThatRunsOnlyForMomentsIsRecoveredAsSoonAsADeadOne` failed for all 8 seeds without the fix.

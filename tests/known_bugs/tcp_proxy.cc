@@ -2,6 +2,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/write.hpp>
 
@@ -16,21 +17,26 @@ tcp::endpoint convert_endpoint(const Endpoint& endpoint) {
   return {boost::asio::ip::make_address(endpoint.host), endpoint.port};
 }
 
-void forward_data(const SharedSocket& source, const SharedSocket& target) {
+void forward_data(const SharedSocket& source, const SharedSocket& target, const Duration& delay) {
   const auto buffer = std::make_shared<std::array<char, 65536>>();
-  const auto continue_or_close = [source, target, buffer](error_code error, size_t) {
+  const auto continue_or_close = [source, target, buffer, &delay](error_code error, size_t) {
     if (error) {
       source->close();
       target->close();
     } else {
-      forward_data(source, target);
+      forward_data(source, target, delay);
     }
   };
-  source->async_read_some(boost::asio::buffer(*buffer), [=](error_code error, size_t byte_count) {
+  source->async_read_some(boost::asio::buffer(*buffer), [=, &delay](error_code error,
+                                                                    size_t byte_count) {
     if (error) {
       continue_or_close(error, 0);
     } else {
-      async_write(*target, boost::asio::buffer(*buffer, byte_count), continue_or_close);
+      const auto timer = std::make_shared<boost::asio::steady_timer>(source->get_executor(), delay);
+      timer->async_wait(
+          [timer, target, buffer, byte_count, continue_or_close](error_code /*error*/) {
+            async_write(*target, boost::asio::buffer(*buffer, byte_count), continue_or_close);
+          });
     }
   });
 }
@@ -45,8 +51,8 @@ struct TcpProxy::State {
       if (!error && !server->connect(target, error)) {
         client->set_option(tcp::no_delay(true));
         server->set_option(tcp::no_delay(true));
-        forward_data(client, server);
-        forward_data(server, client);
+        forward_data(client, server, delay);
+        forward_data(server, client, delay);
       }
       accept_connections();
     });
@@ -55,6 +61,7 @@ struct TcpProxy::State {
   boost::asio::thread_pool thread{1};
   tcp::acceptor acceptor{thread};
   tcp::endpoint target;
+  Duration delay{};
 };
 
 TcpProxy::TcpProxy(const Endpoint& endpoint, const Endpoint& target)
@@ -73,6 +80,10 @@ TcpProxy::~TcpProxy() {
 Endpoint TcpProxy::get_endpoint() const {
   const tcp::endpoint endpoint = state_->acceptor.local_endpoint();
   return {endpoint.address().to_string(), endpoint.port()};
+}
+
+void TcpProxy::set_delay(Duration delay) {
+  post(state_->thread, [this, delay] { state_->delay = delay; });
 }
 
 void TcpProxy::set_target(const Endpoint& target) {

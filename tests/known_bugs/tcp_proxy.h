@@ -16,6 +16,8 @@ class TcpProxy {
   Endpoint get_endpoint() const;
   // Applies only to later connections, as a change of a host name's address does.
   void set_target(const Endpoint& target);
+  // Waits for `delay` after each later read, in both directions.
+  void set_delay(Duration delay);
 
  private:
   struct State;
