@@ -27,4 +27,4 @@ The callgrind step of `bench/counts`, with 2 nodes and 2,000 entries, one run ea
 That is 1.2% and 4.3%. The profile then showed two more frames, 66 allocations, for reading the block server's replies. They are removed too, but that step was not measured alone.
 Most remaining frames belong to the functions of `src/fs`.
 
-`TaskSource` lets a transaction that finishes at once be a `Task` without a frame; its gain is the transaction's. Send batching is not ported, since it gained nothing. A pool of frames changed no rate (`delivery-cost.md`).
+`TaskSource` lets a transaction that finishes at once be a `Task` without a frame; its gain is the transaction's. A pool of frames changed no rate (`delivery-cost.md`).

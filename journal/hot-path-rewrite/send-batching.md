@@ -1,6 +1,6 @@
 # Batching sends and wakeups
 
-> Not in the product. This describes the [unreleased rewrite](README.md).
+> This describes the [unreleased rewrite](README.md). The product has [a variant of its hold](../send-batching.md).
 
 ## Problem
 

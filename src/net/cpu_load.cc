@@ -2,17 +2,17 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/sysinfo.h>
 
 #include <array>
 #include <charconv>
-#include <climits>
 
 namespace tandemfs {
 namespace {
 
 constexpr Duration kSampleInterval = std::chrono::milliseconds(10);
 
-// /proc/loadavg reads like "0.20 0.18 0.12 3/80 11206", where 3 is the count. Returns INT_MAX if it
+// /proc/loadavg reads like "0.20 0.18 0.12 3/80 11206", where 3 is the count. Returns 0 if it
 // cannot be read.
 int read_runnable_count(int load_file) {
   std::array<char, 128> buffer;
@@ -20,7 +20,7 @@ int read_runnable_count(int load_file) {
   std::string_view text(buffer.data(), std::max<ssize_t>(byte_count, 0));
   text = text.substr(0, text.find('/'));
   text.remove_prefix(text.rfind(' ') + 1);
-  int count = INT_MAX;
+  int count = 0;
   std::from_chars(text.begin(), text.end(), count);
   return count;
 }
@@ -30,15 +30,26 @@ int read_runnable_count(int load_file) {
 CpuLoad::CpuLoad() : load_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {}
 
 bool CpuLoad::has_spare_cpus(Instant now) {
+  update_sample(now);
+  return has_spare_cpus_;
+}
+
+double CpuLoad::get_threads_per_cpu(Instant now) {
+  update_sample(now);
+  return threads_per_cpu_;
+}
+
+void CpuLoad::update_sample(Instant now) {
   if (now < next_sample_time_) {
-    return has_spare_cpus_;
+    return;
   }
   next_sample_time_ = now + kSampleInterval;
   cpu_set_t cpus;
   const int max_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) / 2 : 0;
-  // The caller itself is runnable.
-  has_spare_cpus_ = max_count > 0 && read_runnable_count(load_file_.get()) <= max_count;
-  return has_spare_cpus_;
+  const int runnable_count = read_runnable_count(load_file_.get());
+  has_spare_cpus_ = runnable_count > 0 && runnable_count <= max_count;
+  static const int machine_cpu_count = get_nprocs();
+  threads_per_cpu_ = double(runnable_count) / machine_cpu_count;
 }
 
 }  // namespace tandemfs

@@ -21,6 +21,7 @@
 #include "base/counter.h"
 #include "net/cpu_load.h"
 #include "net/host_addresses.h"
+#include "net/send_batcher.h"
 #include "net/socket_stream.h"
 #include "net/tcp.h"
 
@@ -183,7 +184,10 @@ struct EventLoop::State {
   DeadlineTimer timer{poller};
   PostQueue post_queue{poller};
   Duration polling_duration{};
-  std::optional<CpuLoad> cpu_load;  // Set if polling needs spare CPUs.
+  bool polling_needs_spare_cpus = false;
+  std::optional<CpuLoad> cpu_load;  // Set if polling or batching needs it.
+  std::function<size_t()> count_waiting_clients;
+  SendBatcher send_batcher;
   std::array<uint64_t, 128> random_values{};
   size_t unused_random_count = 0;
   std::optional<TerminationSignals> termination_signals;
@@ -198,22 +202,37 @@ void EventLoop::run_until_set(const bool& is_finished) {
   while (true) {
     state_->post_queue.run_functions();
     run_ready_coroutines();
-    state_->poller.flush_outputs();
     if (is_finished) {
+      state_->poller.flush_outputs();
       return;
     }
-    wait_for_events();
+    wait_for_events(flush_unless_held());
   }
 }
 
-void EventLoop::wait_for_events() {
+Instant EventLoop::flush_unless_held() {
+  if (state_->count_waiting_clients && state_->poller.has_outputs()) {
+    const size_t waiting_count = state_->count_waiting_clients();
+    const Instant now = get_iteration_time();
+    const std::optional<Instant> deadline = state_->send_batcher.get_hold_deadline(
+        now, waiting_count, state_->cpu_load->get_threads_per_cpu(now));
+    if (deadline && !state_->poller.has_urgent_output()) {
+      return *deadline;
+    }
+    state_->send_batcher.record_send(waiting_count);
+  }
+  state_->poller.flush_outputs();
+  return Instant::max();
+}
+
+void EventLoop::wait_for_events(Instant hold_deadline) {
   Instant now = get_time();
-  const Instant deadline = get_next_deadline().value_or(Instant::max());
+  const Instant deadline = std::min(hold_deadline, get_next_deadline().value_or(Instant::max()));
   if (has_ready_coroutines() || deadline <= now) {
     state_->poller.dispatch_events(/*should_block=*/false);
     return;
   }
-  const bool may_poll = !state_->cpu_load || state_->cpu_load->has_spare_cpus(now);
+  const bool may_poll = !state_->polling_needs_spare_cpus || state_->cpu_load->has_spare_cpus(now);
   for (const Instant end = now + state_->polling_duration; may_poll && now < end;) {
     if (!state_->post_queue.empty() || state_->poller.dispatch_events(/*should_block=*/false)) {
       return;
@@ -254,6 +273,12 @@ void EventLoop::set_polling_duration(Duration duration) { state_->polling_durati
 
 void EventLoop::set_spare_cpu_polling_duration(Duration duration) {
   set_polling_duration(duration);
+  state_->polling_needs_spare_cpus = true;
+  state_->cpu_load.emplace();
+}
+
+void EventLoop::enable_send_batching(std::function<size_t()> count_waiting_clients) {
+  state_->count_waiting_clients = std::move(count_waiting_clients);
   state_->cpu_load.emplace();
 }
 

@@ -52,6 +52,10 @@ class EventLoop final : public Scheduler, public Network {
   // The same, but only while at least half of the CPUs have no runnable thread.
   void set_spare_cpu_polling_duration(Duration duration);
 
+  // Lets local clients share packets; see send_batcher.h. `count_waiting_clients` returns how many
+  // have an unanswered request.
+  void enable_send_batching(std::function<size_t()> count_waiting_clients);
+
   // If this lookup succeeds, `connect` does not wait for a slow name server.
   Task<> resolve_host_name(Endpoint endpoint);
 
@@ -76,7 +80,9 @@ class EventLoop final : public Scheduler, public Network {
   }
 
   void run_until_set(const bool& is_finished);
-  void wait_for_events();
+  // Returns the end of the hold, or Instant::max() if no output is held.
+  Instant flush_unless_held();
+  void wait_for_events(Instant hold_deadline);
 
   std::unique_ptr<State> state_;
 };

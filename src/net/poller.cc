@@ -30,6 +30,7 @@ void Poller::flush_outputs() {
     deferred_outputs_.pop_front();
     output.flush();
   }
+  has_urgent_output_ = false;
 }
 
 bool Poller::dispatch_events(bool should_block) {

@@ -40,11 +40,15 @@ class Poller {
 
   Poller();
 
-  void schedule_flush(DeferredOutput& output) {
+  // Unless `may_be_held`, it ends a hold of all outputs; see send_batcher.h.
+  void schedule_flush(DeferredOutput& output, bool may_be_held) {
+    has_urgent_output_ |= !may_be_held;
     if (!output.is_linked()) {
       deferred_outputs_.push_back(output);
     }
   }
+  bool has_outputs() const { return !deferred_outputs_.empty(); }
+  bool has_urgent_output() const { return has_urgent_output_; }
   void flush_outputs();
 
   // Passes pending events to their watchers, and returns whether there were any.
@@ -53,6 +57,7 @@ class Poller {
  private:
   FileDescriptor epoll_;
   IntrusiveList<DeferredOutput> deferred_outputs_;
+  bool has_urgent_output_ = false;
 };
 
 }  // namespace tandemfs

@@ -31,7 +31,7 @@ class Socket final : Poller::DeferredOutput {
   // `bytes` sent. After a send error it discards everything; read then reports the cause.
   size_t write(ByteSpan bytes = {});
   bool is_writable() const { return is_writable_; }
-  void schedule_flush() { poller_.schedule_flush(*this); }
+  void schedule_flush(bool may_be_held = false) { poller_.schedule_flush(*this, may_be_held); }
 
   // Notified when the socket may have become readable, or is closed.
   WaitQueue& get_input_queue() { return readers_; }

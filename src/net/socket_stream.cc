@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kEncryptionBatchBytes = 256 * kKibibyte;
 // A receiver whose socket is never empty lets the loop poll after this many bytes.
 constexpr size_t kMaxBytesWithoutSuspension = 128 * kKibibyte;
+// More fills its packets anyway.
+constexpr size_t kMaxHeldBytes = 128 * kKibibyte;
 
 class SocketStream final : public Stream {
  public:
@@ -31,7 +33,7 @@ class SocketStream final : public Stream {
     }
     if (socket_.is_open()) {
       output_.append(bytes);
-      socket_.schedule_flush();
+      socket_.schedule_flush(/*may_be_held=*/output_.size() <= kMaxHeldBytes);
     }
   }
 

@@ -87,7 +87,14 @@ class NodeProcess {
  public:
   NodeProcess(EventLoop& loop, const Notifiers& notifiers, const FuseOptions& options,
               SupervisorLink& link)
-      : loop_(loop), notifiers_(notifiers), options_(options), link_(link) {}
+      : loop_(loop), notifiers_(notifiers), options_(options), link_(link) {
+    // Mounts count, and not requests: the callers of one mount wait for each other in the kernel.
+    loop.enable_send_batching([this] {
+      return std::ranges::count_if(sessions_, [](FuseSession& session) {
+        return session.get_context().handlers.get_task_count() > 0;
+      });
+    });
+  }
 
   Task<Status> run_until_stopped(MountOptions mount_options) {
     TaskScope signal_scope;
