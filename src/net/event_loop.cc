@@ -253,8 +253,8 @@ void EventLoop::post(std::function<void()> function) {
   state_->post_queue.push(std::move(function));
 }
 
-std::unique_ptr<Poller::Watcher> EventLoop::watch_input(int fd, Poller::Trigger trigger) {
-  return std::make_unique<Poller::Watcher>(state_->poller, fd, EPOLLIN, trigger);
+std::unique_ptr<Poller::Watcher> EventLoop::watch_input(int fd) {
+  return std::make_unique<Poller::Watcher>(state_->poller, fd, EPOLLIN);
 }
 
 Task<int> EventLoop::wait_for_termination_signal() {

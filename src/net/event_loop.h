@@ -34,10 +34,8 @@ class EventLoop final : public Scheduler, public Network {
   void post(std::function<void()> function);
 
   // The watcher's wait_for_event returns when `fd` becomes readable or has an error, or spuriously.
-  // With kEdge, read until EAGAIN immediately before each wait. With kLevel, the loop does not
-  // block while `fd` is readable. Does not take ownership of `fd`.
-  std::unique_ptr<Poller::Watcher> watch_input(int fd,
-                                               Poller::Trigger trigger = Poller::Trigger::kEdge);
+  // Read until EAGAIN immediately before each wait. Does not take ownership of `fd`.
+  std::unique_ptr<Poller::Watcher> watch_input(int fd);
 
   // Waits for SIGINT or SIGTERM and returns its number. The handlers are installed when the
   // first call starts, and from then on a signal is queued until the next call.

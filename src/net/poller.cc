@@ -13,10 +13,8 @@ namespace {
 Counter epoll_wait_count("net.epoll_wait_calls");
 }  // namespace
 
-Poller::Watcher::Watcher(Poller& poller, int fd, uint32_t events, Trigger trigger)
-    : poller_(poller), fd_(fd) {
-  epoll_event event{.events = events | (trigger == Trigger::kEdge ? EPOLLET : 0U),
-                    .data = {.ptr = this}};
+Poller::Watcher::Watcher(Poller& poller, int fd, uint32_t events) : poller_(poller), fd_(fd) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = this}};
   CHECK(epoll_ctl(poller_.epoll_.get(), EPOLL_CTL_ADD, fd_, &event) == 0);
 }
 

@@ -10,12 +10,10 @@ namespace tandemfs {
 
 class Poller {
  public:
-  enum class Trigger : uint8_t { kEdge, kLevel };
-
   // Receives the events of one descriptor, which must stay open for the watcher's lifetime.
   class Watcher {
    public:
-    Watcher(Poller& poller, int fd, uint32_t events, Trigger trigger = Trigger::kEdge);
+    Watcher(Poller& poller, int fd, uint32_t events);
     Watcher(const Watcher&) = delete;
     Watcher& operator=(const Watcher&) = delete;
     virtual ~Watcher();

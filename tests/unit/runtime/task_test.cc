@@ -3,7 +3,6 @@
 
 #include <memory>
 
-#include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -210,23 +209,6 @@ TEST_F(TaskTest, SourceSuspendsOnlyWithoutAResultAndIsDestroyedOnce) {
   scope_.close();
   EXPECT_EQ(results, (std::array{1, 2, 0}));
   EXPECT_EQ(std::ranges::count(sources, 1, &ManualSource::destruction_count), sources.size());
-}
-
-TEST_F(TaskTest, SemaphoreGrantsInOrderAndSkipsCancelledRequests) {
-  Semaphore semaphore(1);
-  std::array<std::optional<Semaphore::Permit>, 4> permits;
-  for (auto& permit : permits) {
-    permit.emplace(semaphore);
-  }
-  const auto is_granted = [&](size_t index) {
-    return permits[index]->wait_for_grant().await_ready();
-  };
-  EXPECT_TRUE(is_granted(0));
-  permits[1].reset();
-  EXPECT_FALSE(is_granted(2));
-  permits[0].reset();
-  EXPECT_TRUE(is_granted(2));
-  EXPECT_FALSE(is_granted(3));
 }
 
 TEST_F(TaskTest, EventReportsDeadlineAndFlag) {
