@@ -9,9 +9,6 @@ and [verdict-review.md](verdict-review.md) that of the cases that became [limits
 The [README](../../README.md#known-issues) says what remains of each, worst first. Each has an expected failure:
 search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when the bug shows.
 
-The [README](../../README.md#known-issues) says what remains of each. Each has an expected failure:
-search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when the bug shows.
-
 | Bug | Entry |
 | --- | --- |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
