@@ -12,10 +12,28 @@ One process listed 200,000 entries repeatedly while another delivered into them,
 | Scan in OPENDIR | POSIX allows it, but it loses mail for pollers. Dovecot calls `opendir`, then `fstat`, and lists again only once that mtime has changed. A message that arrives during the scan would be in the mtime and not in the listing |
 | Scan in OPENDIR, and read the changed buckets again in READDIR | At 40,000 deliveries a second, most of 30,000 buckets change during one scan, so nothing is gained |
 | Return entries while the scan runs | After a fence the scan starts again, and a rename within the directory may have crossed its position. With hard links, the entries already returned do not tell whether a name is new |
-| Hold the renames into the directory before they take the kernel's locks | A rename that is already queued for the mutex sends no further request first. It also stops the deliveries into that directory |
+| Hold the renames into the directory before they take the kernel's locks | **Chosen,** after the next one had failed. It changes no result. The mount's deliveries into that directory still wait |
 | Scan in the GETATTR that follows OPENDIR | Built, and reverted: it gave [stale listings](bugs/300-rewound-listing-is-stale.md) |
 
-The others were rejected on paper.
+The first three were rejected on paper.
+
+## Design
+
+A rename checks search permission on each parent during its path walk, before it takes any lock. While a scan runs, the node holds that GETATTR if the caller's kernel stack shows
+`link_path_walk` and a rename (`names/listing_barrier.h`). A rename that is already queued for the mutex sends no further request first. So `opendir` closes the barrier
+and then waits a quarter of the last scan's duration, at most 50 ms, for those to end.
+
+Only a directory whose last scan took 20 ms, and that was the parent of a rename within 5 s, gets a barrier. The request does not show whether the directory is the parent or an
+ancestor, so a barrier at a domain's directory would stop the deliveries to all its mailboxes.
+
+| Deliveries a second, in two alternating runs on a loaded machine | Without | With |
+| --- | --- | --- |
+| Unrelated mailbox | 11; 13 | 496; 265 |
+| The same if another node delivers into the listed directory | 408; 292 | 346; 255 |
+| Into the listed directory, which is listed without pause | 10; 12 | 9; 7 |
+
+A stall remains for a directory's first slow scan, a scan without `opendir`, a rename that is queued for longer than that wait, and a directory whose attributes the kernel has cached.
+Writers into the listed directory on the same mount still wait for each scan. `LargeListingTest.RenameIntoAScannedDirectoryBlocksNoOtherRename` fails without the barrier.
 
 ## The reverted design
 

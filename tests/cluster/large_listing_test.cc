@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fmt/format.h>
 
+#include "cluster/kernel_directory_lock.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -94,6 +95,50 @@ TEST_F(LargeListingTest, RewoundListingOfABusyDirectoryShowsARenameAfterOpendir)
     EXPECT_FALSE(names.contains(get_token_name(round))) << round;
     EXPECT_TRUE(names.contains(get_token_name(round + 1))) << round;
   }
+}
+
+// The paused lock server keeps each scan from ending.
+TEST_F(LargeListingTest, RenameIntoAScannedDirectoryBlocksNoOtherRename) {
+  create_large_directory();
+  const Path mount = get_mount(0);
+  for (const char* name : {"source", "tmp", "new"}) {
+    fs::create_directory(mount / name);
+  }
+  for (const char* name : {"source/first", "source/second", "tmp/file"}) {
+    write_file(mount / name, "");
+  }
+  const auto start_blocked_scan = [&] {
+    const auto is_open = std::make_shared<std::atomic<bool>>();
+    std::promise<void> pause_signal;
+    BackgroundCall scan = start_call([=, this, paused = pause_signal.get_future().share()] {
+      const Stream stream = open_stream();
+      *is_open = true;
+      paused.wait();
+      return read_names(stream).size() >= kFileCount ? 0 : ENOENT;
+    });
+    EXPECT_TRUE(wait_until([&] { return is_open->load(); }));
+    pause_process("lock-0");
+    pause_signal.set_value();
+    EXPECT_TRUE(wait_for_thread('S', "fuse_readdir"));
+    EXPECT_EQ(wait_for_result(scan, 50ms), kStillBlocked);
+    return scan;
+  };
+  const BackgroundCall first_scan = start_blocked_scan();
+  signal_process("lock-0", SIGCONT);
+  ASSERT_EQ(wait_for_result(first_scan, 60s), 0);
+  fs::rename(mount / "tmp/file", mount / "new/file");
+  fs::rename(mount / "source/first", mount / "large/first");
+
+  const BackgroundCall scan = start_blocked_scan();
+  const BackgroundCall delayed_rename =
+      start_call([=] { return try_rename(mount / "source/second", mount / "large/second"); });
+  EXPECT_EQ(wait_for_result(delayed_rename, 100ms), kStillBlocked);
+  const BackgroundCall other_rename =
+      start_call([=] { return try_rename(mount / "new/file", mount / "tmp/file"); });
+  EXPECT_EQ(wait_for_result(other_rename), 0);
+  signal_process("lock-0", SIGCONT);
+  EXPECT_EQ(wait_for_result(scan, 60s), 0);
+  EXPECT_EQ(wait_for_result(delayed_rename, 60s), 0);
 }
 
 }  // namespace

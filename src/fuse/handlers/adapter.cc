@@ -24,6 +24,13 @@ Task<Status> start_create_handler(FuseAdapter& adapter, Request& request) {
              : create_and_open(adapter, request);
 }
 
+HandlerResult start_rename_handler(FuseAdapter& adapter, Request& request) {
+  // fuse_rename2_in also starts with that field.
+  adapter.listing_barrier.record_rename(request.get_node_id(),
+                                        request.get_argument<fuse_rename_in>().newdir);
+  return serve_rename(adapter, request);
+}
+
 // For the requests that follow the path walk of their call, if it has one.
 HandlerResult start_call_handler(FuseAdapter& adapter, Request& request) {
   adapter.record_end_of_walk(request);
@@ -110,7 +117,7 @@ HandlerResult FuseAdapter::start_handler(Request& request) {
     case FUSE_UNLINK:     return unlink_file(*this, request);
     case FUSE_RMDIR:      return serve_rmdir(*this, request);
     case FUSE_RENAME:
-    case FUSE_RENAME2:    return serve_rename(*this, request);
+    case FUSE_RENAME2:    return start_rename_handler(*this, request);
     case FUSE_RELEASE:    return release_file(*this, request);
     case FUSE_RELEASEDIR: return directory_handlers.release_directory(request);
     default:              return start_call_handler(*this, request);

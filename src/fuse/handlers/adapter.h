@@ -24,11 +24,12 @@ struct FuseAdapter : MountContext {
   bool handle_notification(ByteSpan message);
   HandlerResult start_handler(Request& request);
 
+  ListingBarrier listing_barrier;
   MovedDirectories moved_directories{*this};
   LookupHandler lookup_handler{*this, moved_directories};
-  GetattrHandler getattr_handler{*this, moved_directories};
+  GetattrHandler getattr_handler{*this, moved_directories, listing_barrier};
   PendingCreates pending_creates{*this};
-  DirectoryHandlers directory_handlers{*this};
+  DirectoryHandlers directory_handlers{*this, listing_barrier};
   ControlChannel control_channel{*this};
 };
 

@@ -77,6 +77,9 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
   const KernelNode& kernel_node = context_.nodes.get_node(node);
   AttributeCache& cache = context_.attribute_cache;
   context_.walk_barrier.leave_directory(thread_id);
+  if (listing_barrier_.is_closed(node)) {
+    co_await listing_barrier_.delay_rename(thread_id, node);
+  }
   CO_TRY(co_await moved_directories_.check_directory_node(thread_id, node));
   const uint64_t period_id = cache.get_period_id(node);
   const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(

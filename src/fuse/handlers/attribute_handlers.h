@@ -4,14 +4,17 @@
 
 #include "fuse/coherence/directory_attributes.h"
 #include "fuse/handlers/moved_directories.h"
+#include "fuse/names/listing_barrier.h"
 
 namespace tandemfs {
 
 class GetattrHandler {
  public:
-  GetattrHandler(MountContext& context, MovedDirectories& moved_directories)
+  GetattrHandler(MountContext& context, MovedDirectories& moved_directories,
+                 ListingBarrier& listing_barrier)
       : context_(context),
         moved_directories_(moved_directories),
+        listing_barrier_(listing_barrier),
         directory_attributes_(context.file_system) {}
 
   HandlerResult serve_getattr(Request& request);
@@ -22,6 +25,7 @@ class GetattrHandler {
 
   MountContext& context_;
   MovedDirectories& moved_directories_;
+  ListingBarrier& listing_barrier_;
   DirectoryAttributes directory_attributes_;
 };
 

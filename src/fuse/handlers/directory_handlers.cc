@@ -21,6 +21,11 @@ Task<Status> DirectoryHandlers::open_directory(Request& request) {
       (flags & O_NONBLOCK) != 0 && start_time > get_time()) {
     co_await sleep_until(start_time);
   }
+  if (const Instant start_time =
+          (flags & O_NONBLOCK) != 0 ? barrier_.announce_scan(node) : Instant::min();
+      start_time != Instant::min()) {
+    co_await sleep_until(start_time);
+  }
   const fuse_open_out file{.fh = next_directory_handle_++};
   if (request.try_reply(get_struct_bytes(file))) {
     ++context_.nodes.get_node(node).open_count;
@@ -34,8 +39,10 @@ Task<Status> DirectoryHandlers::open_directory(Request& request) {
 // The kernel serializes the READDIR and RELEASEDIR requests of one handle.
 Task<Status> DirectoryHandlers::read_directory(Request& request) {
   const auto& arguments = request.get_argument<fuse_read_in>();
-  return directory_handles_.at(arguments.fh)
-      ->reply_with_entries(request, arguments.offset, arguments.size);
+  Task<Status> reply = directory_handles_.at(arguments.fh)
+                           ->reply_with_entries(request, arguments.offset, arguments.size);
+  return arguments.offset == 0 ? barrier_.run_scan(request.get_node_id(), std::move(reply))
+                               : std::move(reply);
 }
 
 Status DirectoryHandlers::release_directory(Request& request) {

@@ -6,12 +6,14 @@
 
 #include "fuse/handlers/context.h"
 #include "fuse/handlers/directory_handle.h"
+#include "fuse/names/listing_barrier.h"
 
 namespace tandemfs {
 
 class DirectoryHandlers {
  public:
-  explicit DirectoryHandlers(MountContext& context) : context_(context) {}
+  DirectoryHandlers(MountContext& context, ListingBarrier& barrier)
+      : context_(context), barrier_(barrier) {}
 
   Task<Status> open_directory(Request& request);
   Task<Status> read_directory(Request& request);
@@ -21,6 +23,7 @@ class DirectoryHandlers {
 
  private:
   MountContext& context_;
+  ListingBarrier& barrier_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<DirectoryHandle>> directory_handles_;
   uint64_t next_directory_handle_ = 1;
 };

@@ -1,0 +1,101 @@
+#include "fuse/names/listing_barrier.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "fuse/process/kernel_stack.h"
+#include "fuse/process/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kMinSlowScanDuration = milliseconds(20);
+constexpr Duration kMaxRenameAge = std::chrono::seconds(5);
+// About 30 renames that are queued for the mutex, with a flush of 1 ms.
+constexpr Duration kMaxDrainDuration = milliseconds(50);
+// From the reply to OPENDIR until the first READDIR.
+constexpr Duration kMaxReaderDelay = milliseconds(20);
+constexpr size_t kMaxDirectoryCount = 1024;
+
+Counter delayed_rename_count("fuse.renames_delayed_by_listings");
+
+}  // namespace
+
+bool ListingBarrier::Directory::has_recent_rename() const {
+  return get_time() < last_rename_time + kMaxRenameAge;
+}
+
+void ListingBarrier::record_rename(NodeId source_parent, NodeId target_parent) {
+  for (const NodeId parent : {source_parent, target_parent}) {
+    if (const auto found = directories_.find(parent); found != directories_.end()) {
+      found->second.last_rename_time = get_time();
+    }
+  }
+}
+
+Instant ListingBarrier::announce_scan(NodeId directory) {
+  const auto found = directories_.find(directory);
+  if (found == directories_.end() || !found->second.has_recent_rename() || is_closed(directory)) {
+    return Instant::min();
+  }
+  const Instant start_time =
+      get_time() + std::min(found->second.scan_duration / 4, kMaxDrainDuration);
+  close_until(directory, start_time + kMaxReaderDelay);
+  return start_time;
+}
+
+Task<Status> ListingBarrier::run_scan(NodeId directory, Task<Status> scan) {
+  if (const auto found = directories_.find(directory);
+      found != directories_.end() && found->second.has_recent_rename()) {
+    close_until(directory, Instant::max());
+  }
+  const Instant start_time = get_time();
+  Status status = co_await scan;
+  if (const Duration duration = get_time() - start_time; duration >= kMinSlowScanDuration) {
+    if (directories_.size() >= kMaxDirectoryCount && !directories_.contains(directory)) {
+      directories_.clear();
+    }
+    Directory& state = directories_[directory];
+    state.scan_duration = duration;
+    state.opening_time = Instant::min();
+  } else {
+    directories_.erase(directory);
+  }
+  scan_ended_.notify_all();
+  co_return status;
+}
+
+bool ListingBarrier::is_closed(NodeId directory) const {
+  const auto found = directories_.find(directory);
+  return found != directories_.end() && get_time() < found->second.opening_time;
+}
+
+Task<> ListingBarrier::delay_rename(pid_t thread_id, NodeId directory) {
+  if (is_own_thread(thread_id)) {
+    co_return;
+  }
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  if (!stack || !stack->is_walking_path() || !stack->is_renaming()) {
+    co_return;
+  }
+  delayed_rename_count.add();
+  // A closure that begins later does not extend the wait, so readers cannot starve the rename.
+  const auto get_closure_id = [&] {
+    return is_closed(directory) ? directories_.at(directory).closure_id : 0;
+  };
+  for (const uint64_t id = get_closure_id(); id != 0 && get_closure_id() == id;) {
+    co_await scan_ended_.wait_until(directories_.at(directory).opening_time);
+  }
+}
+
+void ListingBarrier::close_until(NodeId directory, Instant opening_time) {
+  Directory& state = directories_.at(directory);
+  if (!is_closed(directory)) {
+    state.closure_id = ++last_closure_id_;
+  }
+  state.opening_time = opening_time;
+}
+
+}  // namespace tandemfs
