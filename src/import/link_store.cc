@@ -14,11 +14,10 @@ Status ignore_existing_name(Status status) {
   return !status && status.error().code == EEXIST ? Status() : status;
 }
 
-// The device number differs among the machines that mount one source. With the change time, the key
-// of a modified file is new.
-std::string make_key(const struct stat& status) {
-  return fmt::format("{:x}-{:x}-{:x}.{:x}", status.st_ino, status.st_size, status.st_ctim.tv_sec,
-                     status.st_ctim.tv_nsec);
+// With the change time, the key of a modified file is new.
+std::string make_key(uint64_t filesystem_id, const struct stat& status) {
+  return fmt::format("{:x}-{:x}-{:x}-{:x}.{:x}", filesystem_id, status.st_ino, status.st_size,
+                     status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
 Status remove_files(DirectoryStream& stream, tandemfs_channel* channel) {
@@ -54,10 +53,10 @@ Result<const TargetDirectory*> LinkStore::open_directory() {
   return &*directory_;
 }
 
-Result<bool> LinkStore::import_name(const Entry& source, const TargetDirectory& directory,
-                                    const std::string& name) {
+Result<bool> LinkStore::import_name(const Entry& source, uint64_t filesystem_id,
+                                    const TargetDirectory& directory, const std::string& name) {
   const TargetDirectory& store = *TRY(open_directory());
-  const std::string key = make_key(source.get_status());
+  const std::string key = make_key(filesystem_id, source.get_status());
   const std::optional<struct stat> existing = TRY(directory.find_status(name));
   std::optional<struct stat> stored = TRY(store.find_status(key));
   if (!stored) {

@@ -18,9 +18,9 @@ class LinkStore {
   explicit LinkStore(const Entry& destination) : destination_(destination) {}
 
   // Makes `name` in `directory` a name of the copy of `source`. Returns whether it has changed that
-  // name.
-  Result<bool> import_name(const Entry& source, const TargetDirectory& directory,
-                           const std::string& name);
+  // name. `filesystem_id` distinguishes the filesystems of the source tree, alike on all machines.
+  Result<bool> import_name(const Entry& source, uint64_t filesystem_id,
+                           const TargetDirectory& directory, const std::string& name);
   // Requires that no import is using the directory.
   Status remove_directory() const;
 

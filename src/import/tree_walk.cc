@@ -25,6 +25,9 @@ struct Directory {
   Entry source;
   TargetDirectory target;
   std::unique_ptr<DirectoryStream> stream;
+  // The hash of the path at which the walk entered the filesystem of `source`. The device number
+  // differs among the machines that mount one source.
+  uint64_t filesystem_id = 0;
   bool is_own_share = false;
   bool is_new = false;  // This run has created the target.
 };
@@ -105,9 +108,12 @@ class TreeWalk {
                                                     const fs::path& path, Entry source,
                                                     Entry target, bool is_new) {
     auto stream = TRY(DirectoryStream::open(source));
-    const bool is_own_share =
-        compute_checksum(as_byte_span(path.native()), 0) % options_.share_count ==
-        options_.share_index;
+    const uint64_t path_hash = compute_checksum(as_byte_span(path.native()), 0);
+    const uint64_t filesystem_id =
+        parent && parent->source.get_status().st_dev == source.get_status().st_dev
+            ? parent->filesystem_id
+            : path_hash;
+    const bool is_own_share = path_hash % options_.share_count == options_.share_index;
     const bool has_default_acl =
         is_own_share && TRY(target.read_xattrs()).contains(kDefaultAclName);
     TargetDirectory target_directory =
@@ -118,7 +124,7 @@ class TreeWalk {
     };
     return std::shared_ptr<Directory>(
         new Directory{std::move(parent), path, std::move(source), std::move(target_directory),
-                      std::move(stream), is_own_share, is_new},
+                      std::move(stream), filesystem_id, is_own_share, is_new},
         finish_and_delete);
   }
 
@@ -188,7 +194,8 @@ class TreeWalk {
                      std::vector<LoadedFile>& batch) {
     const struct stat& status = source.get_status();
     if (status.st_nlink > 1) {
-      const bool is_changed = TRY(link_store_.import_name(source, directory.target, name));
+      const bool is_changed =
+          TRY(link_store_.import_name(source, directory.filesystem_id, directory.target, name));
       ++(is_changed ? progress_.copied_count : progress_.unchanged_count);
       return {};
     }

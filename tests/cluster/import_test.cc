@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "cluster/hidden_callers.h"
 #include "cluster/local_cluster.h"
 #include "format/acl.h"
 
@@ -199,6 +200,29 @@ TEST_F(ImportTest, NodesShareOneTree) {
   EXPECT_TRUE(fs::equivalent(copy / "links0/large", copy / "links7/large"));
   EXPECT_THAT(run_import(), HasSubstr("0 files copied, 392 unchanged"));
   EXPECT_EQ(describe_tree(copy), describe_tree(source));
+}
+
+// Each tmpfs numbers its inodes alike, and most pairs of links share a tick of the coarse clock.
+TEST_F(ImportTest, EqualInodeNumbersOfTwoFilesystemsAreNotLinked) {
+  run_in_parallel(1, [&](size_t) {
+    const std::array names = {"a", "b"};
+    for (const char* name : names) {
+      fs::create_directory(source / name);
+      mount_private_tmpfs(source / name);
+      fs::create_directory(source / name / "links");
+    }
+    for (int index = 0; index < 50; ++index) {
+      const std::string file_name = std::to_string(index);
+      for (const char* name : names) {
+        write_file(source / name / file_name, name);
+      }
+      for (const char* name : names) {
+        fs::create_hard_link(source / name / file_name, source / name / "links" / file_name);
+      }
+    }
+    run_import();
+    EXPECT_EQ(describe_tree(copy), describe_tree(source));
+  });
 }
 
 TEST_F(ImportTest, UnreadableFileIsReportedAndTheRestIsCopied) {
