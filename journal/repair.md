@@ -53,8 +53,8 @@ under its old name.
 
 Records carry their journal's id and checksums, so they can be found without the header. The
 danger is the remainder of an older journal, or a skipped record: both can hold a block that was
-overwritten later. Blocks of a damaged journal are therefore written only if the inode at home is
-older than the record, which is the rule of a live replay. Pages are protected by their versions.
+overwritten later. Blocks of a damaged journal are therefore dropped if the inode at home has a later change of its
+data that the journal may lack. The rule of a live replay, which stood here first, [lost data](bugs/311-repair-skips-blocks.md). Pages are protected by their versions.
 
 Replay omits the pages that a chunk header declares obsolete, so a repair never uses it. It writes what
 replay would, and then those omitted pages that are the newest use of their block, judged by the versions

@@ -1,5 +1,6 @@
 #include "fsck/repair/journal_salvage.h"
 
+#include "format/inode_pages.h"
 #include "fsck/repair/excluded_updates.h"
 #include "journal/batch_io.h"
 #include "journal/record_reader.h"
@@ -126,22 +127,55 @@ Task<Result<std::optional<SalvagedJournal>>> read_journal(BlockDevice& device,
   co_return std::move(journal);
 }
 
-// A damaged journal may have lost the record of a later overwrite. Its data is therefore written
-// only if the inode at home, which went there after the data, is older than the record.
-Task<Status> drop_blocks_at_home(BlockDevice& device, const Superblock& superblock,
-                                 RecordBody& body) {
+// Returns nullopt for another page than an inode.
+std::optional<uint64_t> find_data_change_count(ByteSpan image) {
+  const auto fields = ByteReader(image.subspan(sizeof(PageHeader))).read_struct<InodeFields>();
+  return fields && get_page_header(image).type == PageType::kInode
+             ? std::optional(fields->data_change_count)
+             : std::nullopt;
+}
+
+// `last_change_counts` has the data_change_count of each inode's last image, by its address, and
+// gains those of `body` that it lacks. Unless `precedes_lost_record`, the journal holds each change
+// up to that count.
+Task<Status> drop_overwritten_blocks_of_record(BlockDevice& device, const Superblock& superblock,
+                                               RecordBody& body, bool precedes_lost_record,
+                                               std::map<uint64_t, uint64_t>& last_change_counts) {
   for (const ByteSpan image : body.images) {
     const PageHeader header = get_page_header(image);
-    if (header.type != PageType::kInode || body.blocks.empty()) {
+    const std::optional<uint64_t> change_count = find_data_change_count(image);
+    if (!change_count) {
+      continue;
+    }
+    const uint64_t last_change_count =
+        last_change_counts.try_emplace(header.address, *change_count).first->second;
+    if (body.blocks.empty()) {
       continue;
     }
     const Bytes sector = CO_TRY(co_await device.read(header.address, kSectorBytes));
     const auto home = extract_image(sector, header.address, superblock.volume_id);
-    if (home && get_page_header(*home).version >= header.version) {
+    if (home && get_page_header(*home).version >= header.version &&
+        find_data_change_count(*home).value_or(UINT64_MAX) >
+            (precedes_lost_record ? *change_count : last_change_count)) {
       std::erase_if(body.blocks, [&](const RecordBlock& block) {
         return block.inode_address == header.address;
       });
     }
+  }
+  co_return Status();
+}
+
+// A damaged journal may have lost the record of a later overwrite. A block is therefore dropped if
+// the inode at home has a later change of its data that the journal may lack. An inode at home does
+// not prove that its blocks are, because a power loss reorders writes.
+Task<Status> drop_overwritten_blocks(BlockDevice& device, const Superblock& superblock,
+                                     SalvagedJournal& journal) {
+  std::map<uint64_t, uint64_t> last_change_counts;
+  uint64_t expected_sequence = journal.closed_header.start_sequence;
+  for (auto record = journal.records.rbegin(); record != journal.records.rend(); ++record) {
+    const bool precedes_lost_record = record->first != --expected_sequence;
+    CO_TRY(co_await drop_overwritten_blocks_of_record(device, superblock, record->second,
+                                                      precedes_lost_record, last_change_counts));
   }
   co_return Status();
 }
@@ -156,10 +190,10 @@ Task<Status> plan_journal(BlockDevice& device, const RepairContext& context, uin
     context.report_change("the journal of slot {} has lost {} committed records", slot,
                           journal.lost_record_count);
   }
-  for (auto& [sequence, body] : journal.records) {
-    if (!journal.has_valid_header || journal.lost_record_count > 0) {
-      CO_TRY(co_await drop_blocks_at_home(device, context.superblock, body));
-    }
+  if (!journal.has_valid_header || journal.lost_record_count > 0) {
+    CO_TRY(co_await drop_overwritten_blocks(device, context.superblock, journal));
+  }
+  for (const auto& [sequence, body] : journal.records) {
     CO_TRY(plan.add_record({slot, sequence}, body));
   }
   co_return Status();
@@ -187,7 +221,7 @@ Task<Status> write_selection(BlockDevice& device, const Superblock& superblock,
     const JournalArea area(device, superblock, slot);
     SelectedWrites writes = CO_TRY(co_await read_selected_writes(device, area, plan, selection));
     if (!writes.blocks.empty()) {
-      // A repetition infers from an inode at home that its data is at home.
+      // A repetition drops the blocks of an inode at home that has a later change.
       CO_TRY(co_await write_ranges(device, std::move(writes.blocks), kBulkBurstBytes));
       CO_TRY(co_await device.flush());
     }

@@ -206,6 +206,31 @@ TEST_F(JournalRepairTest, FileWhoseDataWasInALostRecordIsListed) {
   EXPECT_THAT(changes, HasSubstr("\"/empty/4\": damaged"));
 }
 
+// A power loss can keep the write of an inode and lose that of its block.
+TEST_F(JournalRepairTest, CorruptJournalHeaderLosesNoBlockWhoseInodeIsAtHome) {
+  const uint64_t address = get_address("/empty/4");
+  const auto replayed = disk.create_crash_image();
+  ASSERT_TRUE(simulator.run(replay_journals(*replayed, std::nullopt)));
+  disk.write_immediately(address, replayed->read_immediately(address, kSectorBytes));
+  disk.write_immediately(edit_page<InodePage>(address).items.at(0).address,
+                         Bytes(kBlockBytes, 'x'));
+  disk.write_immediately(superblock.get_journal_header_address(0), Bytes(kSectorBytes));
+  EXPECT_EQ(repair_and_read_tree(), tree);
+}
+
+TEST_F(RepairTest, JournalWithoutHeaderAndLastRecordsUndoesNoOverwrite) {
+  stop_cleanly();
+  mount_all_nodes();
+  const InodeId file = create_file(0, root, "file", "first");
+  const uint64_t address = superblock.get_journal_ring_offset(0);
+  const Bytes earlier_ring = disk.read_immediately(address, superblock.journal_bytes);
+  ASSERT_TRUE(write(0, file, 0, "second"));
+  stop_cleanly();
+  disk.write_immediately(address, earlier_ring);
+  disk.write_immediately(superblock.get_journal_header_address(0), Bytes(kSectorBytes));
+  EXPECT_EQ(repair_and_read_tree(), tree);
+}
+
 TEST_F(JournalRepairTest, CorruptChunkHeadersLoseNothing) {
   for (const StoredPage& page : pages) {
     if (page.type == PageType::kChunkHeader) {
