@@ -245,6 +245,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 280 | [An older image was accepted although a process could have known](280-older-image-without-a-witness.md) |
 | 290 | [A frozen machine answered stale calls after its node id had moved](290-node-id-moves-from-a-frozen-machine.md) |
 | 300 | [A listing missed a rename that had returned](300-rewound-listing-is-stale.md) |
+| 301 | [A rename gave ENOENT for a source that existed](301-rename-hides-its-source.md) |
 | 310 | [An import gave a file the content of one on another filesystem](310-import-links-across-filesystems.md) |
 | 311 | [The repair of a journal's header lost returned writes](311-repair-skips-blocks.md) |
 

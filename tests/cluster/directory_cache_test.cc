@@ -380,5 +380,52 @@ TEST_F(AttributeCacheTest, LookupAfterThatOfARemovedFileFindsItsName) {
   EXPECT_TRUE(FileDescriptor(openat(directory.get(), "existing", O_PATH | O_CLOEXEC)));
 }
 
+// Bug 301. The source has the target's name, and its lookup follows that of an earlier call.
+TEST_F(AttributeCacheTest, RenameAfterTheLookupOfARemovedFileFindsItsSource) {
+  create_directories(remote / "tmp");
+  create_directories(remote / "new");
+  const FileDescriptor source = open_file(local / "tmp", O_PATH);
+  const FileDescriptor target = open_file(local / "new", O_PATH);
+  const FileDescriptor parent = open_file(local, O_PATH);
+  // The kernel completes a rename onto itself, so the next one follows a restarted call.
+  for (const FileDescriptor* const target_parent : {&target, &source, &target}) {
+    for (const std::string removed_name : {"other", "message"}) {
+      // Another thread has another history of lookups.
+      std::jthread([&] {
+        write_file(remote / "tmp/replacement", "");
+        std::filesystem::rename(remote / "tmp/replacement", remote / "tmp/message");
+        write_file(remote / removed_name, "");
+        for (const char* const name : {"tmp/.", "new/."}) {
+          cache_directory(local / name);
+        }
+      }).join();
+      const FileDescriptor removed(openat(parent.get(), removed_name.c_str(), O_PATH | O_CLOEXEC));
+      ASSERT_TRUE(removed);
+      std::filesystem::remove(remote / removed_name);
+      EXPECT_EQ(get_errno(renameat(source.get(), "message", target_parent->get(), "message")), 0)
+          << removed_name;
+    }
+  }
+}
+
+// Bug 301. The two lookups of "tmp/name" resemble those of a rename onto itself.
+TEST_F(AttributeCacheTest, RenameSeesTheNewTypeOfASourceThatAnEarlierCallLookedUp) {
+  create_directories(remote / "tmp");
+  create_directories(remote / "new/name");
+  write_file(remote / "tmp/name", "");
+  const FileDescriptor source = open_file(local / "tmp", O_PATH);
+  const FileDescriptor target = open_file(local / "new", O_PATH);
+  const FileDescriptor removed(openat(source.get(), "name", O_PATH | O_CLOEXEC));
+  ASSERT_TRUE(removed);
+  std::jthread([&] {
+    std::filesystem::remove(remote / "tmp/name");
+    create_directories(remote / "tmp/name");
+    for (const char* const name : {"tmp/.", "new/."}) {
+      cache_directory(local / name);
+    }
+  }).join();
+  EXPECT_EQ(get_errno(renameat(source.get(), "name", target.get(), "name")), 0);
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -278,6 +278,11 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
                                         std::optional<InodeId> inode) {
   if (inode && inode->is_directory) {
     co_await retire_if_stale_ancestor(thread_id, history, *inode);
+    if (may_repeat_file_of_earlier_call(history) &&
+        co_await confirm_repeated_node(thread_id, history.repeated_node) != 0) {
+      histories_[thread_id].repeated_node = 0;
+      CO_TRY(co_await restart_unless_mounted(thread_id, history, *inode));
+    }
   }
   if (inode && may_have_cached_source(history)) {
     CO_TRY(co_await check_cached_source(thread_id, history, *inode));
@@ -379,13 +384,19 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
     co_return {};
   }
   if (history.may_have_cached_check) {
-    if (!co_await may_be_target_lookup(thread_id, call, history.current.name)) {
+    const bool is_rename = call.kind == SystemCall::Kind::kRename;
+    if ((is_rename && call.source.filename() != history.previous.name) ||
+        !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
       co_return {};
     }
-    // The lookup may also be of the source, and `previous` of an earlier call.
-    if (history.may_restart && (call.kind != SystemCall::Kind::kRename ||
-                                call.source.filename() == history.current.name)) {
-      co_return restart_unless_mounted(thread_id, history, inode);
+    // The lookup may also be of the source, and `previous` of an earlier call. It must then never
+    // be hidden, nor count as a target when the restarted call repeats it.
+    if (!is_rename || call.source.filename() == history.current.name) {
+      histories_[thread_id].is_rename_target = false;
+      if (!history.may_restart) {
+        co_return {};
+      }
+      co_return co_await restart_unless_mounted(thread_id, history, inode);
     }
   }
   // An unknown call may be an exchange, which fails with ENOENT if its target is hidden.
@@ -412,7 +423,7 @@ Task<Status> RenameGuard::check_unknown_source(pid_t thread_id, const History& h
   if (call.kind != SystemCall::Kind::kRename || call.target.filename() != history.current.name) {
     co_return {};
   }
-  co_return restart_unless_mounted(thread_id, history, inode);
+  co_return co_await restart_unless_mounted(thread_id, history, inode);
 }
 
 bool RenameGuard::may_have_cached_source(const History& history) const {
@@ -455,16 +466,24 @@ Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& hi
       !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
     co_return {};
   }
-  co_return restart_unless_mounted(thread_id, history, inode);
+  co_return co_await restart_unless_mounted(thread_id, history, inode);
 }
 
 // For a valid dentry, ESTALE would detach the mounts on and below it.
-Status RenameGuard::restart_unless_mounted(pid_t thread_id, const History& history, InodeId inode) {
+Task<Status> RenameGuard::restart_unless_mounted(pid_t thread_id, const History& history,
+                                                 InodeId inode) {
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
   if (nodes_.find_node(history.current.get_entry_name(), inode) != nullptr &&
       (inode.is_directory || may_have_mount_point(thread_id, {&history.current.name, 1}))) {
-    return {};
+    co_return {};
   }
-  return restart_lookup(thread_id);
+  const Status status = restart_lookup(thread_id);
+  // If this lookup is of the source, the restarted call can start with it, and a second ESTALE
+  // would fail that call. The node table does not know when the kernel drops the dentry of a file.
+  if (stack) {
+    histories_[thread_id].is_restart_pending = stack->is_revalidating();
+  }
+  co_return status;
 }
 
 // Whether the source, which has changed, and the known target `inode` provably had their names at
@@ -570,10 +589,18 @@ ReadyOrTask<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId ino
   // only failed a revalidation, and the fresh lookup would have to move its dentry, or fail with
   // ESTALE.
   if (node == nullptr || node->get_entry_name() != found->second.current.get_entry_name() ||
-      (!node->inode.is_directory && !inode.is_directory)) {
+      (!node->inode.is_directory && !inode.is_directory) ||
+      may_repeat_file_of_earlier_call(found->second)) {
     return 0;
   }
   return confirm_repeated_node(thread_id, id);
+}
+
+// A directory's node would have lost its entry before the parent was cached again.
+bool RenameGuard::may_repeat_file_of_earlier_call(const History& history) const {
+  const KernelNode* const node = nodes_.find_node(history.repeated_node);
+  return history.may_have_cached_check && history.may_restart && node != nullptr &&
+         !node->inode.is_directory;
 }
 
 Task<NodeId> RenameGuard::confirm_repeated_node(pid_t thread_id, NodeId id) {

@@ -153,6 +153,9 @@ class RenameGuard {
 
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
   Task<NodeId> confirm_repeated_node(pid_t thread_id, NodeId id);
+  // Whether an earlier call may have found the file `repeated_node`, and a restart can exclude
+  // that.
+  bool may_repeat_file_of_earlier_call(const History& history) const;
   // `source` is the previous lookup, if that is known.
   Task<bool> confirm_moved_source(pid_t thread_id, std::optional<Lookup> source);
   // Returns the error that restarts the call of the thread's current lookup.
@@ -166,7 +169,7 @@ class RenameGuard {
   Task<Status> check_cached_source(pid_t thread_id, const History& history, InodeId inode);
   // Restarts the call of the current lookup, which has found `inode`, unless that could detach
   // mounts.
-  Status restart_unless_mounted(pid_t thread_id, const History& history, InodeId inode);
+  Task<Status> restart_unless_mounted(pid_t thread_id, const History& history, InodeId inode);
   // Whether the kernel may have used a cached directory instead of the result of `lookup`.
   bool is_replaced_by_cache(const Lookup& lookup) const;
   Task<bool> have_coexisted(const History& history, InodeId inode);
