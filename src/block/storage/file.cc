@@ -15,11 +15,14 @@
 #include <array>
 #include <thread>
 
+#include "base/counter.h"
 #include "base/file_descriptor.h"
 #include "block/storage/write_ring.h"
 
 namespace tandemfs {
 namespace {
+
+Counter allocation_counter("block.storage.allocations");
 
 tl::unexpected<Error> make_file_error(std::string_view call, const std::filesystem::path& path) {
   const int code = errno;
@@ -85,6 +88,15 @@ class SystemFile final : public File {
     if (length == 0) {
       return check_free_space();
     }
+    // Unlike this test, fallocate waits for all direct I/O of the file, and holds back the next.
+    if (is_range_allocated(offset, length)) {
+      return {};
+    }
+    const std::lock_guard lock(allocation_mutex_);
+    if (is_range_allocated(offset, length)) {
+      return {};
+    }
+    allocation_counter.add();
     Status status = run_gated_write([&] {
       return check_result(fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE,
                                     static_cast<off_t>(offset), static_cast<off_t>(length)),
@@ -217,6 +229,7 @@ class SystemFile final : public File {
   uint64_t device_number_;
   uint64_t alignment_;              // That O_DIRECT requires, or 1.
   std::mutex partial_write_mutex_;  // Two threads may write parts of one 4 KiB sector.
+  std::mutex allocation_mutex_;     // The concurrent writers of a node request overlapping ranges.
   std::mutex size_mutex_;
   std::atomic<uint64_t> size_;
 };
