@@ -24,6 +24,18 @@ switches of `experiments/block_server_limits`, so differences under 10% mean not
 - Writes in place cost the mounts a fifth of their rate, and the log was full at times for the one call.
 - tmpfs is no upper bound unless the log is selected, because one thread makes all writes of `group_sync`.
 
+## Allocations under a sparse image
+
+The disk was far from its bandwidth, so the writes in place presumably stall something else. On ext4, `fallocate` locks the inode and waits for all of its direct I/O. A node asked for one for each MiB of
+data, from each of its concurrent writers, and those waited for it: at least 3.9 calls for 1,000 deliveries.
+
+| Attempt | Calls for 1,000 deliveries on 4 nodes |
+| --- | --- |
+| The server skips ranges that `FIEMAP` shows as allocated, and a node allocates to the end of its reserved run | 3.1. Reservations are refilled about once a second, whatever the rate |
+| **The same test, and a busy node allocates to the end of its data chunk, and inodes and pages to the next MiB** | 1.6 |
+
+A busy node may hold 10 MiB of the host's space that it does not use. **The effect on the rate has not been measured**, so this cause is still a guess.
+
 ## Smaller changes
 
 | Change | Evidence |
