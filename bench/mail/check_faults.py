@@ -169,7 +169,8 @@ class Checker:
             name, other_name = random.sample(FOLDER_NAMES, 2)
             if name in uncertain_names:
                 if name in list_folders(client):
-                    # Dovecot opens no folder whose deletion a killed session has begun.
+                    # Dovecot opens no folder whose deletion a killed session has begun. If that
+                    # session has marked the index, it refuses this DELETE too for some minutes.
                     if uncertain_names[name] == "DELETE":
                         require_ok(client.delete(name))
                         folders.pop(name)

@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from messages import (LARGE_KEY_PREFIX, create_message, fetch_keys, read_maildir_keys, require_ok,
                       verify_message)
-from servers import Dovecot, Postfix, create_maildir
+from servers import MAIL_USER_ID, Dovecot, Postfix, create_maildir
 from volumes import create_temporary_directory, run_command, start_volume, wait_until
 
 DELIVERY_TIMEOUT_SECONDS = 300
@@ -41,6 +41,9 @@ class Benchmark:
         self.roots = [mount / "mail" for mount in volume.mounts]
         self.expected_keys = collections.defaultdict(list)
         self.roots[0].mkdir()
+        if options.ancestor_owner == "mail":
+            for path in (volume.mounts[0], self.roots[0]):
+                os.chown(path, MAIL_USER_ID, MAIL_USER_ID)
         all_users = [*self.users, "reader", "idler", "locked"]
         with ThreadPoolExecutor(options.sessions) as executor:
             list(executor.map(lambda user: create_maildir(self.roots[0], user), all_users))
@@ -240,6 +243,8 @@ def parse_options():
     parser.add_argument("--idle-messages", type=int, default=10)
     parser.add_argument("--mailboxes", type=int, default=200)
     parser.add_argument("--sessions", type=int, default=16)
+    parser.add_argument("--ancestor-owner", choices=["root", "mail"], default="root",
+                        help="the user who owns the directories above the users' homes")
     parser.add_argument("--seed", type=int, default=1, help="selects sizes and recipients")
     for server in ("postfix", "dovecot"):
         parser.add_argument(f"--{server}", action="append", default=[], metavar="SETTING",
