@@ -1,6 +1,7 @@
 // The kernel's cache of the entries and attributes of directories, in both clock modes.
 // busy_directory_test.cc has the results of single calls after each kind of change.
 
+#include <fmt/format.h>
 #include <sys/mount.h>
 #include <sys/xattr.h>
 
@@ -425,6 +426,53 @@ TEST_F(AttributeCacheTest, RenameSeesTheNewTypeOfASourceThatAnEarlierCallLookedU
     }
   }).join();
   EXPECT_EQ(get_errno(renameat(source.get(), "name", target.get(), "name")), 0);
+}
+
+// Bug 302. The source, which was cached, is replaced during the first attempt. During the second,
+// the target's parent ceases to be a descendant of the new source. Each of these restarts the call.
+TEST_F(AttributeCacheTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOnce) {
+  create_directories(local / "name");
+  create_directories(local / "outer/child/to");
+  write_file(local / "outer/child/to/name", "");
+  const Path unrelated = get_mount(0) / "unrelated";
+  create_directories(unrelated / "locked");
+  write_file(unrelated / "file", "");
+  const FileDescriptor from = open_file(local, O_PATH);
+  const FileDescriptor to = open_file(local / "outer/child/to", O_PATH);
+  const FileDescriptor remote_outer = open_file(remote / "outer", O_PATH);
+  const FileDescriptor remote_root = open_file(get_mount(1), O_PATH);
+  cache_directory(local / "name");
+  std::optional<KernelDirectoryLock> first_lock(std::in_place, get_path(to));
+  std::optional<KernelDirectoryLock> second_lock(std::in_place, unrelated / "locked");
+  auto result = std::async(std::launch::async, [&] {
+    return get_errno(renameat2(from.get(), "name", to.get(), "name", RENAME_EXCHANGE));
+  });
+  EXPECT_TRUE(wait_for_thread('D', "rename"));
+  // This rename takes the mutex between the two attempts.
+  auto blocker = std::async(std::launch::async, [&] {
+    return try_rename(unrelated / "file", unrelated / "locked/file");
+  });
+  EXPECT_EQ(blocker.wait_for(100ms), std::future_status::timeout);
+  const int64_t change_time_ns = get_status(remote_outer).st_ctim.tv_nsec;
+  auto exchange = std::async(std::launch::async, [&] {
+    return get_errno(renameat2(AT_FDCWD, (remote / "name").c_str(), AT_FDCWD,
+                               (remote / "outer").c_str(), RENAME_EXCHANGE));
+  });
+  EXPECT_TRUE(
+      wait_until([&] { return get_status(remote_outer).st_ctim.tv_nsec != change_time_ns; }));
+  first_lock.reset();
+  exchange.wait_for(3s);
+  // The second attempt sometimes gets the mutex first, and then precedes the move.
+  const int expected_error = result.wait_for(100ms) == std::future_status::ready ? EINVAL : 0;
+  auto move = std::async(std::launch::async, [&] {
+    return get_errno(renameat(remote_outer.get(), "child", remote_root.get(), "child"));
+  });
+  EXPECT_TRUE(wait_until([&] { return get_status(remote_outer).st_nlink == 2; }));
+  second_lock.reset();
+  EXPECT_EQ(result.get(), expected_error);
+  EXPECT_EQ(blocker.get(), 0);
+  EXPECT_EQ(exchange.get(), 0);
+  EXPECT_EQ(move.get(), 0);
 }
 
 }  // namespace

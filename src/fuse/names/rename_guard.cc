@@ -6,6 +6,7 @@
 #include "base/counter.h"
 #include "fuse/names/deferred_lookup_error.h"
 #include "fuse/names/unreferenced_lookup.h"
+#include "fuse/nodes/node_opener.h"
 #include "fuse/process/kernel_stack.h"
 #include "fuse/process/thread_files.h"
 
@@ -281,7 +282,8 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
     if (may_repeat_file_of_earlier_call(history) &&
         co_await confirm_repeated_node(thread_id, history.repeated_node) != 0) {
       histories_[thread_id].repeated_node = 0;
-      CO_TRY(co_await restart_unless_mounted(thread_id, history, *inode));
+      const SystemCall call = co_await inspect_system_call(thread_id);
+      CO_TRY(co_await restart_unless_mounted(thread_id, history, call, *inode));
     }
   }
   if (inode && may_have_cached_source(history)) {
@@ -326,8 +328,8 @@ Task<> RenameGuard::retire_if_stale_ancestor(pid_t thread_id, const History& his
   const Lookup& previous = history.previous;
   const bool is_directory = previous.node != 0 && previous.inode.is_directory;
   const bool is_alias = is_directory && previous.inode == directory && previous.node != ancestor;
-  for (const NodeId id :
-       {is_directory ? previous.node : previous.parent, history.restarted_parent}) {
+  for (const NodeId id : {is_directory ? previous.node : previous.parent, history.restarted_parent,
+                          history.restarted_directory}) {
     const bool is_stale = is_alias || co_await is_stale_ancestor(ancestor, id);
     if (!is_stale) {
       continue;
@@ -396,7 +398,7 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
       if (!history.may_restart) {
         co_return {};
       }
-      co_return co_await restart_unless_mounted(thread_id, history, inode);
+      co_return co_await restart_unless_mounted(thread_id, history, call, inode);
     }
   }
   // An unknown call may be an exchange, which fails with ENOENT if its target is hidden.
@@ -423,7 +425,7 @@ Task<Status> RenameGuard::check_unknown_source(pid_t thread_id, const History& h
   if (call.kind != SystemCall::Kind::kRename || call.target.filename() != history.current.name) {
     co_return {};
   }
-  co_return co_await restart_unless_mounted(thread_id, history, inode);
+  co_return co_await restart_unless_mounted(thread_id, history, call, inode);
 }
 
 bool RenameGuard::may_have_cached_source(const History& history) const {
@@ -466,18 +468,21 @@ Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& hi
       !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
     co_return {};
   }
-  co_return co_await restart_unless_mounted(thread_id, history, inode);
+  co_return co_await restart_unless_mounted(thread_id, history, call, inode);
 }
 
 // For a valid dentry, ESTALE would detach the mounts on and below it.
 Task<Status> RenameGuard::restart_unless_mounted(pid_t thread_id, const History& history,
-                                                 InodeId inode) {
+                                                 const SystemCall& call, InodeId inode) {
   const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
   if (nodes_.find_node(history.current.get_entry_name(), inode) != nullptr &&
       (inode.is_directory || may_have_mount_point(thread_id, {&history.current.name, 1}))) {
     co_return {};
   }
   const Status status = restart_lookup(thread_id);
+  // No restart remains for check_source_ancestry, so the source's lookup must know that parent.
+  histories_[thread_id].restarted_directory =
+      find_descriptor_node(thread_id, call.target_directory);
   // If this lookup is of the source, the restarted call can start with it, and a second ESTALE
   // would fail that call. The node table does not know when the kernel drops the dentry of a file.
   if (stack) {

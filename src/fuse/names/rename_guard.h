@@ -148,6 +148,8 @@ class RenameGuard {
     // The source and the target's parent of a rename that was restarted for their ancestry.
     NodeId restarted_source = 0;
     NodeId restarted_parent = 0;
+    // Where the target's path starts, of a rename that may have been restarted at its source.
+    NodeId restarted_directory = 0;
     RestartedCreate restarted_create;
   };
 
@@ -169,7 +171,8 @@ class RenameGuard {
   Task<Status> check_cached_source(pid_t thread_id, const History& history, InodeId inode);
   // Restarts the call of the current lookup, which has found `inode`, unless that could detach
   // mounts.
-  Task<Status> restart_unless_mounted(pid_t thread_id, const History& history, InodeId inode);
+  Task<Status> restart_unless_mounted(pid_t thread_id, const History& history,
+                                      const SystemCall& call, InodeId inode);
   // Whether the kernel may have used a cached directory instead of the result of `lookup`.
   bool is_replaced_by_cache(const Lookup& lookup) const;
   Task<bool> have_coexisted(const History& history, InodeId inode);

@@ -5,7 +5,9 @@
 
 #include <boost/container/flat_set.hpp>
 #include <boost/scope_exit.hpp>
+#include <cstring>
 #include <mutex>
+#include <string>
 
 namespace tandemfs {
 namespace {
@@ -42,6 +44,21 @@ FileDescriptor open_by_node_id(const MountRoot& root, NodeId id) {
     return root_path;
   }
   return open_node(open_root_directory(root_path), id);
+}
+
+NodeId find_descriptor_node(pid_t thread_id, int descriptor) {
+  const std::string path = "/proc/" + std::to_string(thread_id) +
+                           (descriptor == AT_FDCWD ? "/cwd" : "/fd/" + std::to_string(descriptor));
+  uint32_t words[3] = {};  // The high and the low half of the node ID, and the generation.
+  alignas(file_handle) char buffer[sizeof(file_handle) + sizeof(words)] = {};
+  auto* const handle = reinterpret_cast<file_handle*>(buffer);
+  handle->handle_bytes = sizeof(words);
+  int mount_id = 0;
+  if (name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW) != 0) {
+    return 0;
+  }
+  std::memcpy(words, &buffer[sizeof(file_handle)], sizeof(words));
+  return uint64_t{words[0]} << 32 | words[1];
 }
 
 bool is_opening_root(pid_t thread_id, NodeId node) {

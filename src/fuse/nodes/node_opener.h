@@ -19,6 +19,10 @@ FileDescriptor open_root_directory(const FileDescriptor& root_path);
 // Returns an O_PATH descriptor, or an empty one. Sends requests.
 FileDescriptor open_by_node_id(const MountRoot& root, NodeId id);
 
+// Returns the node of the thread's `descriptor`, which may be AT_FDCWD, or 0. Sends no request. The
+// result is arbitrary for a file of another filesystem.
+NodeId find_descriptor_node(pid_t thread_id, int descriptor);
+
 // Whether a request of `thread_id` for `node` belongs to the open of the root in these functions.
 bool is_opening_root(pid_t thread_id, NodeId node);
 

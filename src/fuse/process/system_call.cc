@@ -47,7 +47,7 @@ std::filesystem::path read_path(pid_t thread_id, uint64_t address) {
 // `arguments` are those of renameat2.
 SystemCall decode_rename(pid_t thread_id, const Arguments& arguments) {
   return {Kind::kRename, static_cast<uint32_t>(arguments[4]), read_path(thread_id, arguments[1]),
-          read_path(thread_id, arguments[3])};
+          read_path(thread_id, arguments[3]), static_cast<int>(arguments[2])};
 }
 
 // The request may be for any of the writes, so they must agree.

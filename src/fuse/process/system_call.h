@@ -31,6 +31,7 @@ struct SystemCall {
   // Of kRename, without trailing slashes.
   std::filesystem::path source;
   std::filesystem::path target;
+  int target_directory = -1;  // Of kRename: the caller's descriptor, or AT_FDCWD.
   // False only if the paths are known to have no component "..".
   bool may_have_parent_component = true;
   std::optional<int64_t> number;  // It can be known even if `kind` is kUnknown.
