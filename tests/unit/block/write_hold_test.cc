@@ -39,7 +39,7 @@ TEST_F(WriteHoldTest, WriteWaitsUntilTheHoldEnds) {
 TEST_F(WriteHoldTest, HoldWaitsForARunningWrite) {
   std::promise<void> started;
   std::atomic<bool> has_finished = false;
-  const std::future<Status> write = start_write([&] {
+  std::future<Status> write = start_write([&] {
     started.set_value();
     std::this_thread::sleep_for(50ms);
     has_finished = true;
@@ -49,6 +49,7 @@ TEST_F(WriteHoldTest, HoldWaitsForARunningWrite) {
   const uint64_t hold_id = loop.run(hold.start_hold(1h));
   EXPECT_TRUE(has_finished);
   EXPECT_TRUE(hold.end_hold(hold_id));
+  EXPECT_TRUE(write.get());
 }
 
 TEST_F(WriteHoldTest, ExpiredHoldAdmitsWritesAndCannotEndItsSuccessor) {
