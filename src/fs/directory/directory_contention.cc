@@ -142,7 +142,7 @@ Status split_with_siblings(const Directory& directory, DirectoryNode& parent, si
 Task<> split_bucket(DirectoryContext& session, InodeId id, BucketSplit split) {
   const auto step = [=](const Directory& directory) -> Result<bool> {
     std::vector<DirectoryNode> indexes;
-    indexes.push_back(TRY(directory.read_root(LockMode::kShared)));
+    indexes.emplace_back(TRY(directory.read_root(LockMode::kShared)));
     if (indexes.front().has_children == 0) {
       return true;
     }
@@ -157,7 +157,7 @@ Task<> split_bucket(DirectoryContext& session, InodeId id, BucketSplit split) {
       if (!child.is_index) {
         break;
       }
-      indexes.push_back(TRY(directory.read_child(child, LockMode::kShared)));
+      indexes.emplace_back(TRY(directory.read_child(child, LockMode::kShared)));
       if (!indexes.back().covers_hash(split.hash) || indexes.size() == kMaxDirectoryDepth) {
         return report_corrupt_page(child.address);
       }
