@@ -42,7 +42,7 @@ has been slow for 1 s, since a lease cannot be taken back. That was wrong: the n
 A heartbeat that is 20 ms late is now sent only after 8 sleeps of 2.5 ms. Each renewal thus proves 9 turns that are far enough apart for a round trip and a flush. A node that cannot get them within
 a lease is fenced as soon as a dead one. No message changes, and safety does not depend on the rule.
 
-`experiments/slow_node_fence/measure.py`, one run of 10 s for each row, at a load average of about 150:
+`experiments/slow_node_fence/measure_stalls.py`, one run of 10 s for each row, at a load average of about 150:
 
 | Stopped | Running | Longest `open`: before; first attempt; now | Holder of a contended lock: before; first attempt; now |
 | --- | --- | --- | --- |
