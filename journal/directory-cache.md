@@ -73,12 +73,11 @@ There is none. 12 lookups in 250 ms start a helper, and 3 suffice just after an 
 
 `FUSE_NOTIFY_INVAL_INODE` never blocks, and makes the kernel discard the replies to all earlier requests. So attributes need no helper: during a *period*, in which
 the node holds the inode and the root page shared, any GETATTR gets a timeout. The first request for either lock ends the period with one write to the device.
-The notifier process, which already drops the pages of a paused node, invalidates once more before the trusted lease ends. That covers a timeout that started late, and ACLs, which have none.
+The notifier process, which already drops the pages of a paused node, invalidates once more before the trusted lease ends. That covers a timeout that started late, unless the notifier is frozen too ([331](bugs/331-late-attribute-timeout.md)).
 A period starts after 16 GETATTRs with one ctime and no LOOKUP.
 
-- **ACLs** are cached during a period, so another user's walk needs no GETXATTR there. Elsewhere each permission check drops them anyway (`fuse_perm_getattr`), so no more can be saved.
-  The exception is the mount's root. The kernel creates its inode before INIT, and so with `ACL_DONT_CACHE` (`fuse_init_inode`, 6.12). On 7.3 another user's delivery took 19.5 requests with 3.05 GETXATTRs.
-  Mounting a subdirectory of a hidden root would save them, and was not built.
+- **ACLs are never cached**, because they have no timeout. They were at first, during a period ([330](bugs/330-frozen-node-keeps-acl.md)). The invalidation before each reply
+  with an ACL also ends the attributes' timeout, so a caller whose permission check needs the ACL gains only the cached entries.
 - **A `stat` can read the kernel's inode after it has found the cache valid**, and after a LOOKUP has overwritten it. Replies without times and link count
   therefore carry the last cached ones.
 - **A period needs the root page, which no permission check fetches.** At first the helper's lookups did that by accident. Once lookups could go straight to their bucket,
@@ -116,7 +115,7 @@ with 8 faults each and with entries being revoked. The simulator caches in a mod
 | --- | --- |
 | The revocation of entries; the end of a period | 5 and 9 of 40 seeds; the history of `DirectoryCacheTest` |
 | The wait after a rejoin; after a restart | `ShortLeaseDirectoryCacheTest`. The history passed without them: with the default lease, entries expire before the rejoin |
-| The notifier's invalidation | `DescriptorHasNoOldAclOnAPausedOrRestartedNode` |
+| The notifier's invalidation, by stopping that process | The scenario of `LateTimeoutTest` |
 | The retained fields | `LookupKeepsTheCachedFieldsInTheKernelsInode`. `StatIsStableDuringLookups` passed without them |
 | Each of the first three rows of the previous table | `LookupAfterThatOfARemovedFileFindsItsName`, `RenameOfACachedSourceSeesNoTargetThatAppearedAfterItsRemoval`, `DescriptorFollowsTheRenameOfACachedSource` |
 
@@ -125,9 +124,7 @@ It now requires that of the same calls when they start afterwards.
 
 ## What remains
 
-- If the notifier is frozen together with the node, as by a cgroup freezer, a cached directory's ACL stays readable through a descriptor past the lease. Attributes still end by their timeout, unless that started late.
-  That concerns only a declared `continuous`, and the manual says so. Answering a permission check's GETXATTR with EAGAIN would close the first case, because `acl_permission_check` then uses the mode
-  and caches nothing. It was not built: it costs a request and a procfs read for each component, and leaves the second.
+- [Bug 331](bugs/331-late-attribute-timeout.md): a timeout that starts late outlasts the lease if the notifier is frozen together with the node.
 - Like the walk barrier, the guard gives a thread that has sent no request 2 s from its use of a cache to its first lookup.
 - A rename of a cached source onto a known directory is not restarted, because that would detach mounts.
 - A helper of a killed process that has its reply must run before the next process has joined, which takes a lease.

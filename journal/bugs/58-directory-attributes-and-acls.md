@@ -83,4 +83,4 @@ out a pause. The broadcast of ACL changes is deleted ([experiments/acl_broadcast
 
 `KernelPermissionsTest.DescriptorHasNoOldAclOnAPausedNode` got both an old ACL and an old "no ACL" on 8ce94b6. The tests of 110 pass.
 
-The [directory cache](../directory-cache.md#attributes) does so. The notifier process invalidates for a paused node.
+The [directory cache](../directory-cache.md#attributes) omitted the notification at first, which was [bug 330](330-frozen-node-keeps-acl.md).

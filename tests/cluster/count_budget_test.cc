@@ -88,6 +88,16 @@ TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
                 {"block", "block.storage.commits", 3}});
 }
 
+// Each permission check reads an ACL, whose reply ends the timeout of the directory's attributes.
+TEST_F(CountBudgetTest, DeliveryIntoAnotherUsersDirectory) {
+  start_cluster({.node_count = 1});
+  const Path mailbox = create_mailbox("", std::filesystem::perms::all);
+  for (const Path& path : {mailbox, mailbox / "tmp", mailbox / "new"}) {
+    ASSERT_EQ(chown(path.c_str(), 0, 0), 0);
+  }
+  check_counts(mailbox, {{"node-0", "fuse.requests", 28}, {"node-0", "fuse.xattr_reads", 9}});
+}
+
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
   start_cluster({.node_count = 1});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),

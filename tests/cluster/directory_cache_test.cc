@@ -318,18 +318,6 @@ class AttributeCacheTest : public ClusterTest {
   Path remote;
 };
 
-TEST_F(AttributeCacheTest, AnotherUsersWalkNeedsNoRequestForAnAcl) {
-  const FileDescriptor parent = open_file(local.parent_path(), O_PATH);
-  run_as_user(kUser, [&] {
-    EXPECT_TRUE(wait_until([&] {
-      for (int count = 0; count < 20; ++count) {
-        get_status(local / ".");
-      }
-      return is_cached(Path("directory/."), parent.get());
-    }));
-  });
-}
-
 // A stat that is preempted after its test of the timeout reads the same fields as this call.
 TEST_F(AttributeCacheTest, LookupKeepsTheCachedFieldsInTheKernelsInode) {
   create_directories(local / "child");
@@ -353,8 +341,6 @@ TEST_F(AttributeCacheTest, DescriptorHasNoOldAclOnAPausedOrRestartedNode) {
     cache_directory(local / ".");
     EXPECT_EQ(read_acl(directory), is_restart ? 0 : ENODATA);
     pause_process("node-0");
-    auto cached_result = std::async(std::launch::async, [&] { return read_acl(directory); });
-    EXPECT_EQ(cached_result.wait_for(500ms), std::future_status::ready);
     if (is_restart) {
       crash_node_process("node-0");
       run_checked_command({"setfacl", "-b", remote});

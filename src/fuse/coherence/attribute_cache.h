@@ -1,7 +1,7 @@
 #pragma once
 
-// Lets the kernel use the attributes and ACLs of quiet directories without a request, while the
-// node trusts its lease. See journal/directory-cache.md.
+// Lets the kernel use the attributes of quiet directories without a request, while the node trusts
+// its lease. ACLs have no timeout and are never cached. See journal/directory-cache.md.
 //
 // An invalidation ends any timeout at once, and makes the kernel discard the replies to all earlier
 // requests, however late their callers run. So any GETATTR of a period may get a timeout. A period

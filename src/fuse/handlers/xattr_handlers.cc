@@ -29,12 +29,9 @@ Task<Status> get_xattr(MountContext& context, Request& request) {
   }
   const std::string_view name = request.get_name<fuse_getxattr_in>();
   const Credentials caller = get_credentials(request);
-  const uint64_t period_id = context.attribute_cache.get_period_id(node);
   const Result<std::string> value =
       co_await context.file_system.get_xattr(caller, context.get_inode(node), name);
-  // The end of a period drops the cached ACLs.
-  if (name.starts_with("system.posix_acl_") &&
-      (period_id == 0 || period_id != context.attribute_cache.get_period_id(node))) {
+  if (name.starts_with("system.posix_acl_")) {
     co_await context.kernel_sizes.get_permissions().prepare_acl_reply(request.get_thread_id(),
                                                                       node);
   }
