@@ -26,12 +26,13 @@ import signal
 import sys
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from messages import CommandRefused, create_message, fetch_keys, read_maildir_keys, require_ok
-from servers import Dovecot, Postfix, create_maildir
-from volumes import create_temporary_directory, start_volume, wait_until
+from servers import Dovecot, ImapClient, Postfix, create_maildir
+from volumes import Cluster, Volume, create_temporary_directory, start_volume, wait_until
 
 CONSUMED_USERS = ["consumed0", "consumed1"]
 FOLDER_USERS = ["folders0", "folders1", "folders2"]
@@ -45,15 +46,20 @@ CLIENT_ERRORS = (OSError, imaplib.IMAP4.error, CommandRefused)
 DOVECOT_SETTINGS = ["mail_fsync = always", "mailbox_list_index = no"]
 LOG_VIOLATIONS = re.compile(r"status=bounced|Panic|Corrupted|Broken|Duplicate file|reappeared")
 
+# The open IMAP connections of one client, by node index.
+Sessions = dict[int, ImapClient]
+
 
 class Checker:
-    def __init__(self, options, volume, server_directory, stack):
+    def __init__(self, options: argparse.Namespace, volume: Volume, server_directory: Path,
+                 stack: contextlib.ExitStack) -> None:
         self.options, self.volume = options, volume
         self.roots = [mount / "mail" for mount in volume.mounts]
         self.roots[0].mkdir()
         for user in USERS:
             create_maildir(self.roots[0], user)
-        self.postfixes, self.dovecots = [], []
+        self.postfixes: list[Postfix] = []
+        self.dovecots: list[Dovecot] = []
         for node, root in enumerate(self.roots):
             self.postfixes.append(stack.enter_context(
                 Postfix(server_directory / f"postfix{node}", f"host{node}", root, USERS)))
@@ -66,19 +72,21 @@ class Checker:
         self.deadline = time.monotonic() + options.duration
         self.are_deliveries_done = threading.Event()
         self.key_sequence = itertools.count()
-        self.accepted_keys = {user: set() for user in USERS}
-        self.fetched_uids = {user: collections.defaultdict(set) for user in CONSUMED_USERS}
-        self.expunged_keys = set()
-        self.events, self.violations = [], []
+        self.accepted_keys: dict[str, set[str]] = {user: set() for user in USERS}
+        self.fetched_uids: dict[str, dict[str, set[int]]] = {
+            user: collections.defaultdict(set) for user in CONSUMED_USERS}
+        self.expunged_keys: set[str] = set()
+        self.events: list[str] = []
+        self.violations: list[str] = []
 
-    def report_violation(self, description):
+    def report_violation(self, description: str) -> None:
         self.violations.append(description)
         print(f"{time.strftime('%T')} VIOLATION: {description}", flush=True)
 
-    def create_key(self):
+    def create_key(self) -> str:
         return f"{self.options.seed}-{next(self.key_sequence)}"
 
-    def repeat_command(self, run_command, sessions):
+    def repeat_command(self, run_command: Callable[[], str], sessions: Sessions) -> None:
         """Calls `run_command` until the deadline, and drops `sessions` after each error."""
         while time.monotonic() < self.deadline:
             try:
@@ -88,31 +96,33 @@ class Checker:
                 sessions.clear()
                 time.sleep(0.1)
 
-    def get_session(self, sessions, user, node=None):
+    def get_session(self, sessions: Sessions, user: str, node: int | None = None) -> ImapClient:
         node = random.randrange(len(self.roots)) if node is None else node
         if node not in sessions:
             sessions[node] = self.dovecots[node].connect_reader(user)
         return sessions[node]
 
-    def submit_message(self, server, user):
+    def submit_message(self, server: Postfix | Dovecot, user: str) -> str:
         key = self.create_key()
         with server.connect_sender() as client:
             client.submit_message(user, create_message(key))
         return key
 
-    def run_sender(self):
-        def send_message():
+    def run_sender(self) -> None:
+        def send_message() -> str:
             user = random.choice([*CONSUMED_USERS, "polled"])
             # LMTP would move the messages of `polled` out of new/.
-            server = random.choice(self.postfixes + (self.dovecots if user != "polled" else []))
+            dovecots = self.dovecots if user != "polled" else []
+            servers: list[Postfix | Dovecot] = [*self.postfixes, *dovecots]
+            server = random.choice(servers)
             self.accepted_keys[user].add(self.submit_message(server, user))
             time.sleep(self.options.send_interval)
             return f"accepted by {type(server).__name__}"
 
         self.repeat_command(send_message, {})
 
-    def run_consumer(self, user):
-        def consume_messages():
+    def run_consumer(self, user: str) -> None:
+        def consume_messages() -> str:
             client = self.get_session(sessions, user)
             if not int(require_ok(client.select())[0]):
                 return "empty SELECT"
@@ -131,11 +141,11 @@ class Checker:
                 self.expunged_keys.update(keys.values())
             return "FETCH and EXPUNGE"
 
-        sessions = {}
+        sessions: Sessions = {}
         self.repeat_command(consume_messages, sessions)
 
-    def run_reader(self):
-        def read_own_delivery():
+    def run_reader(self) -> None:
+        def read_own_delivery() -> str:
             writer_node, reader_node = random.sample(range(len(self.roots)), 2)
             client = self.get_session(sessions, "fresh", reader_node)
             if client.state != "SELECTED":
@@ -149,21 +159,21 @@ class Checker:
                 self.report_violation(f"node {reader_node} does not show {key} as the last message")
             return "read on another node"
 
-        sessions = {}
+        sessions: Sessions = {}
         self.repeat_command(read_own_delivery, sessions)
 
-    def run_folder_client(self, user):
-        def list_folders(client):
+    def run_folder_client(self, user: str) -> None:
+        def list_folders(client: ImapClient) -> set[str]:
             names = {line.split()[-1].decode() for line in require_ok(client.list())}
             return names - {"INBOX"}
 
-        def read_folder(client, name):
+        def read_folder(client: ImapClient, name: str) -> set[str]:
             has_messages = int(require_ok(client.select(name))[0]) > 0
             keys = set(fetch_keys(client).values()) if has_messages else set()
             require_ok(client.unselect())
             return keys
 
-        def change_folder():
+        def change_folder() -> str:
             client = self.get_session(sessions, user)
             # Names are reused, so that a stale entry of the kernel would lead to another directory.
             name, other_name = random.sample(FOLDER_NAMES, 2)
@@ -214,13 +224,16 @@ class Checker:
                     del uncertain_names[changed_name]
             return f"folder {operation}"
 
-        sessions, folders, uncertain_names = {}, {}, {}
+        sessions: Sessions = {}
+        folders: dict[str, set[str]] = {}
+        uncertain_names: dict[str, str] = {}
         self.repeat_command(change_folder, sessions)
 
-    def run_poller(self, node):
+    def run_poller(self, node: int) -> set[str]:
         """Returns the names that a program finds which lists only after a change of the mtime."""
         directory = self.roots[node] / "polled/Maildir/new"
-        names, listed_mtime = set(), None
+        names: set[str] = set()
+        listed_mtime: int | None = None
         while True:
             is_last_poll = self.are_deliveries_done.is_set()
             mtime = directory.stat().st_mtime_ns
@@ -242,7 +255,7 @@ class Checker:
                 return names
             time.sleep(0.003)
 
-    def remove_stale_lock_files(self):
+    def remove_stale_lock_files(self) -> None:
         """Ends the 2 minutes that other hosts wait for the lock file of a killed session."""
         while not self.are_deliveries_done.wait(2):
             root = random.choice(self.roots)
@@ -255,7 +268,7 @@ class Checker:
                         path.unlink()
                         self.events.append("stale lock file removed")
 
-    def inject_faults(self):
+    def inject_faults(self) -> None:
         generator = random.Random(self.options.seed)
         while self.options.faults and time.monotonic() < self.deadline - 8:
             time.sleep(generator.uniform(2, 6))
@@ -263,6 +276,7 @@ class Checker:
             name = f"node-{generator.randrange(len(self.roots))}"
             self.events.append(f"fault {fault}")
             print(time.strftime("%T"), fault, name, flush=True)
+            assert isinstance(self.volume, Cluster), "--faults requires --system=tandemfs"
             if fault == "kill":
                 self.volume.send_signal(name, signal.SIGKILL)
             elif fault == "pause":
@@ -277,7 +291,7 @@ class Checker:
                 time.sleep(0.5)
                 self.volume.restart_dead_processes()
 
-    def run_clients(self):
+    def run_clients(self) -> list[set[str]]:
         with ThreadPoolExecutor(64) as executor:
             pollers = [executor.submit(self.run_poller, node) for node in range(len(self.roots))]
             lock_remover = executor.submit(self.remove_stale_lock_files)
@@ -296,7 +310,7 @@ class Checker:
             lock_remover.result()
             return [poller.result() for poller in pollers]
 
-    def check_final_state(self, polled_names):
+    def check_final_state(self, polled_names: list[set[str]]) -> None:
         for node, root in enumerate(self.roots):
             if polled_names[node] != set(os.listdir(root / "polled/Maildir/new")):
                 self.report_violation(f"the poller of node {node} has missed a message")
@@ -317,7 +331,7 @@ class Checker:
                 if len(uids) > 1:
                     self.report_violation(f"{user}: {key} had the UIDs {uids}")
 
-    def check_logs(self):
+    def check_logs(self) -> None:
         for server in self.postfixes + self.dovecots:
             for line in server.read_log().splitlines():
                 if LOG_VIOLATIONS.search(line):
@@ -329,7 +343,7 @@ class Checker:
                 log_path.write_text(server.read_log())
 
 
-def parse_options():
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--system", choices=["tandemfs", "ext4"], default="tandemfs",
@@ -345,7 +359,7 @@ def parse_options():
     return parser.parse_args()
 
 
-def main():
+def main() -> int:
     options = parse_options()
     if options.log_directory:
         options.log_directory.mkdir(parents=True, exist_ok=True)

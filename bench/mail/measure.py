@@ -14,12 +14,14 @@ import os
 import random
 import statistics
 import time
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from messages import (LARGE_KEY_PREFIX, create_message, fetch_keys, read_maildir_keys, require_ok,
                       verify_message)
-from servers import MAIL_USER_ID, Dovecot, Postfix, create_maildir
-from volumes import create_temporary_directory, run_command, start_volume, wait_until
+from servers import MAIL_USER_ID, Dovecot, Postfix, SubmissionClient, create_maildir
+from volumes import Volume, create_temporary_directory, run_command, start_volume, wait_until
 
 DELIVERY_TIMEOUT_SECONDS = 300
 DEFAULT_STEPS = ["flush", "postfix", "lmtp", "single", "imap", "tree"]
@@ -28,18 +30,20 @@ COLUMNS = {"FUSE": "fuse.requests", "commits": "journal.transactions",
            "block": "block.client.requests", "CPU us": "cpu_us"}
 
 
-def require_equal_keys(actual_keys, expected_keys):
+def require_equal_keys(actual_keys: Iterable[str | int],
+                       expected_keys: Iterable[str | int]) -> None:
     actual, expected = collections.Counter(actual_keys), collections.Counter(expected_keys)
     if actual != expected:
         raise AssertionError(f"missing {list(expected - actual)}, extra {list(actual - expected)}")
 
 
 class Benchmark:
-    def __init__(self, options, volume, server_directory, stack):
+    def __init__(self, options: argparse.Namespace, volume: Volume, server_directory: Path,
+                 stack: contextlib.ExitStack) -> None:
         self.options, self.volume, self.server_directory = options, volume, server_directory
         self.users = [f"user{index}" for index in range(options.mailboxes)]
         self.roots = [mount / "mail" for mount in volume.mounts]
-        self.expected_keys = collections.defaultdict(list)
+        self.expected_keys: dict[str, list[str]] = collections.defaultdict(list)
         self.roots[0].mkdir()
         if options.ancestor_owner == "mail":
             for path in (volume.mounts[0], self.roots[0]):
@@ -55,7 +59,7 @@ class Benchmark:
             for node, root in enumerate(self.roots)]
 
     @contextlib.contextmanager
-    def measure_step(self, label, item_count):
+    def measure_step(self, label: str, item_count: int) -> Iterator[None]:
         counters_before = self.volume.read_counters()
         start_time = time.monotonic()
         yield
@@ -68,28 +72,31 @@ class Benchmark:
             print(*(f"{name}={count / item_count:.2f}" for name, count in sorted(counts.items())
                     if count >= item_count / 100))
 
-    def deliver_messages(self, server, key_prefix, recipients, session_count, label=None):
+    def deliver_messages(self, server: Postfix | Dovecot, key_prefix: str, recipients: list[str],
+                         session_count: int, label: str | None = None) -> None:
         """Returns when each recipient's message is in its Maildir. Without `label`, is untimed."""
-        queue = collections.deque()
+        queue: collections.deque[tuple[str, bytes] | None] = collections.deque()
         for index, user in enumerate(recipients):
             key = f"{key_prefix}-{self.options.seed}-{index}"
             self.expected_keys[user].append(key)
             queue.append((user, create_message(key)))
         queue.extend([None] * session_count)
-        initial_count, replies = self.postfix.count_deliveries(), []
+        initial_count = self.postfix.count_deliveries()
+        accepted_recipients: list[str] = []
 
-        def run_session(client):
+        def run_session(client: SubmissionClient) -> None:
             with client:
                 while item := queue.popleft():
-                    replies.append(client.submit_message(*item))
+                    client.submit_message(*item)
+                    accepted_recipients.append(item[0])
 
-        def has_delivered(count):
+        def has_delivered(count: int) -> bool:
             for session in sessions:
                 if session.done():
                     session.result()
             if server is self.postfix:
-                return server.count_deliveries() - initial_count >= count
-            return len(replies) >= count
+                return self.postfix.count_deliveries() - initial_count >= count
+            return len(accepted_recipients) >= count
 
         clients = [server.connect_sender() for _ in range(session_count)]
         # The few largest messages can take longer than all others together.
@@ -105,11 +112,11 @@ class Benchmark:
         if label and session_count > 1:
             print(f"{'  the first 95%':34}{bulk_rate:10.1f}")
 
-    def draw_recipients(self, count, zipf_exponent):
+    def draw_recipients(self, count: int, zipf_exponent: float) -> list[str]:
         weights = [(rank + 1) ** -zipf_exponent for rank in range(len(self.users))]
         return random.Random(self.options.seed).choices(self.users, weights, k=count)
 
-    def measure_deliveries(self, name, server):
+    def measure_deliveries(self, name: str, server: Postfix | Dovecot) -> None:
         count, session_count = self.options.messages, self.options.sessions
         # It starts the server's processes, and lets Dovecot create each mailbox's index.
         self.deliver_messages(server, f"{name}-warmup", self.users, session_count)
@@ -118,27 +125,27 @@ class Benchmark:
         self.deliver_messages(server, "zipf", self.draw_recipients(count, 1), session_count,
                               f"{name}, Zipf")
 
-    def measure_flush(self):
+    def measure_flush(self) -> None:
         with open(self.volume.mounts[0] / "flush", "wb", buffering=0) as file:
             with self.measure_step("append of 4 KiB and fsync", 200):
                 for _ in range(200):
                     file.write(bytes(4096))
                     os.fsync(file.fileno())
 
-    def measure_postfix(self):
+    def measure_postfix(self) -> None:
         self.measure_deliveries("Postfix", self.postfix)
 
-    def measure_lmtp(self):
+    def measure_lmtp(self) -> None:
         self.measure_deliveries("LMTP", self.dovecots[0])
 
-    def measure_single(self):
+    def measure_single(self) -> None:
         self.deliver_messages(self.dovecots[0], "first", self.users[:1], 1)
         self.deliver_messages(self.dovecots[0], "serial", self.users[:1] * 100, 1,
                               "LMTP, one session")
         self.deliver_messages(self.dovecots[0], LARGE_KEY_PREFIX, self.users[:1], 1, "LMTP, 10 MiB")
         self.deliver_messages(self.postfix, LARGE_KEY_PREFIX, self.users[:1], 1, "Postfix, 10 MiB")
 
-    def measure_imap(self):
+    def measure_imap(self) -> None:
         count, command_count = 400, 50
         self.deliver_messages(self.postfix, "imap", ["reader"] * count, self.options.sessions)
         with self.dovecots[1].connect_reader("reader") as client:
@@ -162,7 +169,7 @@ class Benchmark:
             seen_uids = require_ok(client.uid("SEARCH", "SEEN"))[0].split()
             require_equal_keys(map(int, seen_uids), range(count - command_count + 1, count + 1))
 
-    def measure_idle(self):
+    def measure_idle(self) -> None:
         with contextlib.ExitStack() as stack:
             clients = [self.dovecots[1].connect_reader(user) for user in self.users[:20]]
             clients.append(self.dovecots[1].connect_reader("idler"))
@@ -183,7 +190,7 @@ class Benchmark:
         print(f"IDLE sees a message after {statistics.median(delays):.2f} s (median), "
               f"at most {max(delays):.2f} s")
 
-    def measure_stale_lock(self):
+    def measure_stale_lock(self) -> None:
         """Times a SELECT with new mail, after a machine has died with the mailbox's lock file."""
         self.deliver_messages(self.dovecots[0], "before", ["locked"], 1)
         (self.roots[0] / "locked/Maildir/dovecot-uidlist.lock").write_text("999999:deadhost")
@@ -193,7 +200,7 @@ class Benchmark:
                 response = client.select()
         print(f"SELECT of 2 messages returns {response}")
 
-    def measure_tree(self):
+    def measure_tree(self) -> None:
         source = self.server_directory / "tree"
         source.mkdir()
         file_count = self.options.tree_files
@@ -221,7 +228,7 @@ class Benchmark:
             with self.measure_step("rm -rf", file_count):
                 run_command("sh", "-c", 'rm -rf "$0" && sync -f "$1"', target, target.parent)
 
-    def verify_mailboxes(self):
+    def verify_mailboxes(self) -> None:
         with ThreadPoolExecutor(self.options.sessions) as executor:
             list(executor.map(
                 lambda user: require_equal_keys(
@@ -232,7 +239,7 @@ class Benchmark:
             print(dovecot.read_log(), end="")
 
 
-def parse_options():
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--system", choices=["tandemfs", "ext4"], default="tandemfs")
     parser.add_argument("--steps", nargs="+", default=DEFAULT_STEPS,
@@ -252,7 +259,7 @@ def parse_options():
     return parser.parse_args()
 
 
-def main():
+def main() -> None:
     options = parse_options()
     with contextlib.ExitStack() as stack:
         volume = stack.enter_context(start_volume(options.system, 2, options.flush_latency_ms))

@@ -6,6 +6,9 @@ import smtplib
 import socket
 import subprocess
 import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Self
 
 from volumes import wait_until
 
@@ -96,21 +99,21 @@ mmap_disable = yes
 SUPERVISOR_SCRIPT = 'hostname "$0" && { "$@" & cat >/dev/null; }'
 
 
-def create_maildir(mail_root, user):
+def create_maildir(mail_root: Path, user: str) -> None:
     maildir = mail_root / user / "Maildir"
     for path in (maildir.parent, maildir, maildir / "tmp", maildir / "new", maildir / "cur"):
         path.mkdir(0o700)
         os.chown(path, MAIL_USER_ID, MAIL_USER_ID)
 
 
-def connect_socket(path):
+def connect_socket(path: str | Path) -> socket.socket:
     connection = socket.socket(socket.AF_UNIX)
     connection.settimeout(CLIENT_TIMEOUT_SECONDS)
     connection.connect(str(path))
     return connection
 
 
-def is_listening(path):
+def is_listening(path: Path) -> bool:
     try:
         connect_socket(path).close()
     except (FileNotFoundError, ConnectionRefusedError):
@@ -121,41 +124,43 @@ def is_listening(path):
 class SubmissionClient(smtplib.LMTP):
     """Speaks SMTP or LMTP on a Unix socket."""
 
-    def __init__(self, path, greeting_command):
+    def __init__(self, path: Path, greeting_command: str) -> None:
         self.ehlo_msg = greeting_command
         super().__init__(str(path), local_hostname="client.invalid", timeout=CLIENT_TIMEOUT_SECONDS)
 
-    def submit_message(self, user, message):
+    def submit_message(self, user: str, message: bytes) -> None:
         self.sendmail(f"sender@{MAIL_DOMAIN}", f"{user}@{MAIL_DOMAIN}", message)
 
 
 class ImapClient(imaplib.IMAP4):
-    def __init__(self, path, user):
+    def __init__(self, path: Path, user: str) -> None:
         super().__init__(str(path))
         self.login(user, "password")
 
-    def _create_socket(self, timeout):
+    def _create_socket(self, timeout: float | None) -> socket.socket:
         return connect_socket(self.host)
 
-    def start_idle(self):
+    def start_idle(self) -> None:
         self.send(b"idle IDLE\r\n")
         self.read_until(b"+ ")
 
-    def read_until(self, text):
+    def read_until(self, text: bytes) -> None:
         while text not in (line := self.readline()):
             if not line:
                 raise EOFError(f"the connection closed before a line with {text!r}")
 
 
 class MailServer:
-    def __init__(self, directory, host_name, mail_root, socket_path):
+    command: list[str | Path]
+
+    def __init__(self, directory: Path, host_name: str, mail_root: Path, socket_path: Path) -> None:
         self.directory, self.host_name, self.mail_root = directory, host_name, mail_root
         self.socket_path = socket_path
-        self.process = None
+        self.process: subprocess.Popen[bytes] | None = None
         directory.mkdir()
         (directory / "log").touch()
 
-    def write_settings(self, name, template, extra_settings=()):
+    def write_settings(self, name: str, template: str, extra_settings: Iterable[str] = ()) -> None:
         path = self.directory / name
         path.write_text("\n".join([template, *extra_settings, ""]).format(
             directory=self.directory, host_name=self.host_name, mail_root=self.mail_root,
@@ -163,22 +168,24 @@ class MailServer:
         # Postfix waits while its configuration is less than a second old.
         os.utime(path, (time.time() - 60,) * 2)
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         self.process = subprocess.Popen(
             ["unshare", "--uts", "--pid", "--kill-child", "sh", "-c", SUPERVISOR_SCRIPT,
              self.host_name, *self.command], stdin=subprocess.PIPE)
         wait_until(lambda: is_listening(self.socket_path), f"socket {self.socket_path}")
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
+        assert self.process is not None
         self.process.communicate(timeout=CLIENT_TIMEOUT_SECONDS)
 
-    def read_log(self):
+    def read_log(self) -> str:
         return (self.directory / "log").read_text(errors="replace")
 
 
 class Postfix(MailServer):
-    def __init__(self, directory, host_name, mail_root, users, extra_settings=()):
+    def __init__(self, directory: Path, host_name: str, mail_root: Path, users: Iterable[str],
+                 extra_settings: Iterable[str] = ()) -> None:
         super().__init__(directory, host_name, mail_root, directory / "queue/private/smtpd")
         (directory / "queue").mkdir()
         (directory / "etc").mkdir()
@@ -190,10 +197,10 @@ class Postfix(MailServer):
         self.command = ["postfix", "-c", directory / "etc", "start-fg"]
         self.log_offset, self.delivery_count = 0, 0
 
-    def connect_sender(self):
+    def connect_sender(self) -> SubmissionClient:
         return SubmissionClient(self.socket_path, "ehlo")
 
-    def count_deliveries(self):
+    def count_deliveries(self) -> int:
         with open(self.directory / "log", "rb") as log:
             log.seek(self.log_offset)
             complete_lines = log.read().rpartition(b"\n")[0]
@@ -201,20 +208,21 @@ class Postfix(MailServer):
         self.delivery_count += complete_lines.count(b" status=sent ")
         return self.delivery_count
 
-    def is_queue_empty(self):
+    def is_queue_empty(self) -> bool:
         # A message is briefly in no directory that a listing has reached, so the log decides.
         log = self.read_log()
         return log.count(": message-id=") == log.count(": removed\n")
 
 
 class Dovecot(MailServer):
-    def __init__(self, directory, host_name, mail_root, extra_settings=()):
+    def __init__(self, directory: Path, host_name: str, mail_root: Path,
+                 extra_settings: Iterable[str] = ()) -> None:
         super().__init__(directory, host_name, mail_root, directory / "imap")
         self.write_settings("dovecot.conf", DOVECOT_SETTINGS, extra_settings)
         self.command = ["dovecot", "-F", "-c", directory / "dovecot.conf"]
 
-    def connect_sender(self):
+    def connect_sender(self) -> SubmissionClient:
         return SubmissionClient(self.directory / "run/lmtp", "lhlo")
 
-    def connect_reader(self, user):
+    def connect_reader(self, user: str) -> ImapClient:
         return ImapClient(self.socket_path, user)

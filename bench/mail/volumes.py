@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
@@ -20,12 +21,13 @@ TANDEMFS = os.environ.get("TANDEMFS", SCRIPT_DIRECTORY / "../../build/tandemfs")
 COMMAND_TIMEOUT_SECONDS = 600
 
 
-def run_command(*command):
+def run_command(*command: str | Path) -> bytes:
     return subprocess.run(
         command, check=True, stdout=subprocess.PIPE, timeout=COMMAND_TIMEOUT_SECONDS).stdout
 
 
-def wait_until(condition, description, timeout_seconds=60):
+def wait_until(condition: Callable[[], bool], description: str,
+               timeout_seconds: float = 60) -> None:
     deadline = time.monotonic() + timeout_seconds
     while not condition():
         if time.monotonic() > deadline:
@@ -34,7 +36,7 @@ def wait_until(condition, description, timeout_seconds=60):
 
 
 @contextlib.contextmanager
-def create_temporary_directory(parent_directory):
+def create_temporary_directory(parent_directory: str) -> Iterator[Path]:
     # SIGTERM, as from timeout(1), must unwind the stack, or it would leave mounts behind.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(128 + signal.SIGTERM))
     directory = Path(tempfile.mkdtemp(prefix="tandemfs-mail.", dir=parent_directory))
@@ -46,19 +48,19 @@ def create_temporary_directory(parent_directory):
 
 
 class Cluster:
-    def __init__(self, directory, node_count):
+    def __init__(self, directory: Path, node_count: int) -> None:
         self.directory = directory
         self.mounts = [directory / "mnt" / str(node) for node in range(node_count)]
 
-    def restart_dead_processes(self):
+    def restart_dead_processes(self) -> None:
         run_command(TANDEMFS, "cluster", "up", self.directory)
 
-    def send_signal(self, process_name, signal_number):
+    def send_signal(self, process_name: str, signal_number: int) -> None:
         os.kill(self._read_pid(process_name), signal_number)
 
-    def read_counters(self):
+    def read_counters(self) -> collections.Counter[str]:
         """Returns each counter's sum over the nodes, and their CPU time as `cpu_us`."""
-        counters = collections.Counter()
+        counters: collections.Counter[str] = collections.Counter()
         for node in range(len(self.mounts)):
             name = f"node-{node}"
             line_count = len(self._read_counter_lines(name))
@@ -72,10 +74,10 @@ class Cluster:
             counters["cpu_us"] += int(schedstat.split()[0]) // 1000
         return counters
 
-    def _read_pid(self, process_name):
+    def _read_pid(self, process_name: str) -> int:
         return int((self.directory / "run" / f"{process_name}.pid").read_text())
 
-    def _read_counter_lines(self, process_name):
+    def _read_counter_lines(self, process_name: str) -> list[str]:
         log = (self.directory / "log" / f"{process_name}.log").read_text(errors="replace")
         return [line for line in log.split("\n")[:-1] if "counters:" in line]
 
@@ -83,15 +85,19 @@ class Cluster:
 class LocalVolume:
     """One mount that stands for every node's."""
 
-    def __init__(self, mount, node_count):
+    def __init__(self, mount: Path, node_count: int) -> None:
         self.mounts = [mount] * node_count
 
-    def read_counters(self):
+    def read_counters(self) -> collections.Counter[str]:
         return collections.Counter()
 
 
+Volume = Cluster | LocalVolume
+
+
 @contextlib.contextmanager
-def start_cluster(node_count, flush_latency_ms, log_directory=None):
+def start_cluster(node_count: int, flush_latency_ms: float,
+                  log_directory: Path | None = None) -> Iterator[Cluster]:
     with create_temporary_directory(os.environ.get("TMPDIR", "/var/tmp")) as directory:
         cluster = Cluster(directory / "cluster", node_count)
         try:
@@ -107,7 +113,7 @@ def start_cluster(node_count, flush_latency_ms, log_directory=None):
 
 
 @contextlib.contextmanager
-def mount_ext4(node_count, flush_latency_ms):
+def mount_ext4(node_count: int, flush_latency_ms: float) -> Iterator[LocalVolume]:
     """Mounts ext4 on a loop device, whose file is served by nbdkit if a flush has added latency."""
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(
@@ -133,7 +139,8 @@ def mount_ext4(node_count, flush_latency_ms):
         yield LocalVolume(mount, node_count)
 
 
-def start_volume(system, node_count, flush_latency_ms, log_directory=None):
+def start_volume(system: str, node_count: int, flush_latency_ms: float,
+                 log_directory: Path | None = None) -> contextlib.AbstractContextManager[Volume]:
     if system == "ext4":
         return mount_ext4(node_count, flush_latency_ms)
     return start_cluster(node_count, flush_latency_ms, log_directory)
