@@ -11,6 +11,7 @@
 #include "cluster/cached_paths.h"
 #include "cluster/cpu_occupation.h"
 #include "cluster/kernel_directory_lock.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -459,6 +460,18 @@ TEST_F(AttributeCacheTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestart
   EXPECT_EQ(blocker.get(), 0);
   EXPECT_EQ(exchange.get(), 0);
   EXPECT_EQ(move.get(), 0);
+}
+
+// The source has no lookup, which would have found that the ancestry is outdated.
+TEST_F(AttributeCacheTest, RenameOfACachedSourceIntoARemovedDescendantGivesEnoent) {
+  create_directories(local / "source/child/removed");
+  const FileDescriptor from = open_file(local, O_PATH);
+  const FileDescriptor removed = open_file(local / "source/child/removed", O_PATH);
+  std::filesystem::remove(remote / "source/child/removed");
+  cache_directory(local / "source");
+  const int error = get_errno(renameat(from.get(), "source", removed.get(), "target"));
+  ASSERT_TRUE(error == ENOENT || error == EINVAL) << error;
+  EXPECT_INTERMITTENT_BUG(303, error == ENOENT);
 }
 
 }  // namespace
