@@ -1,4 +1,4 @@
-# Figures of the first two releases
+# Figures of earlier commits
 
 "Now" is f7b7a14. [docs/performance.md](../docs/performance.md) has the current figures.
 
@@ -173,3 +173,15 @@ latency. The tree commands are bound by FUSE requests, because the kernel caches
 | Read it cold | 729 MiB/s | 3,807 MiB/s; fio 1,199 |
 | Overwrite it | 624 MiB/s | 2,081 MiB/s |
 | Write in 4 KiB calls | 116 MiB/s | 450 MiB/s |
+
+## Between 8ce94b6 and the work on the hot path
+
+As published by 552a023. The generator was unbound with 4 threads for each mount, and the directory started empty. Three runs of at most 6 s, alternating with 8ce94b6.
+
+| Workload | Command | `continuous` | `stoppable` | 8ce94b6 |
+| --- | --- | --- | --- | --- |
+| 64 nodes, one `tmp/` and one `new/`, deliveries/s | `bench/targets hot` | 8,326 (7,624 to 9,622); p99 45 ms | 5,916 (5,147 to 6,039); p99 67 ms | 4,247 (3,842 to 4,478); p99 81 ms |
+| The same with 8 mounts for each node | `CLUSTER_OPTIONS='--mounts-per-node 8' bench/targets hot` | 11,162 (10,428 to 11,642); p99 451 ms | 6,771 (6,525 to 6,978); p99 655 ms | 6,842 (6,663 to 7,462); p99 934 ms |
+| 64 nodes onto one name, one thread each | `bench/targets one-name` | 2,541 (2,530 to 2,856); p99 36 ms | 1,902 (1,851 to 2,232); p99 44 ms | 1,476 (1,446 to 1,543); p99 57 ms |
+| One writer, 4 KiB calls, MB/s | `dd if=/dev/zero of=FILE bs=4K count=2048 conv=fsync` | 3.4 (3.3 to 3.4) | 3.3 in each run | 1.7 in each run |
+| One writer, 1 MiB calls, MB/s | `dd if=/dev/zero of=FILE bs=1M count=512 conv=fsync` | 193 (186 to 210) | 179 (169 to 218) | 164 (160 to 187) |

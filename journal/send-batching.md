@@ -59,3 +59,21 @@ With `continuous` a quarter of the CPUs was idle and the rate varied from 11,000
 - **Yielding** gains a sixth with `continuous` and nothing with `stoppable`: a yield runs one other thread, seldom a caller of this node. It also gives a whole time slice to any busy neighbor.
 - **Pauses in the node** were expected to save wakeups, and cost CPU time. Probably each sleep's timer is dearer in a virtual machine than the wakeups that it saves.
 - **Huge pages** for the heaps of every second node lowered their CPU time by about 1% against the others.
+
+## On 64 nodes
+
+1a7e52a alternated with itself without 59acd1c, which added the hold and the sharing: `PREFILL=50000 bench/targets peak`, 64 nodes of 8 mounts, bound.
+The host took up to 30% of the CPU time, and the rates follow that share, so all runs are listed in order, with their steal time.
+
+| | Without | With |
+| --- | --- | --- |
+| `continuous`, deliveries/s (steal) | 13,457 (22%); 27,018 (1%); 27,967 (0%) | 13,439 (23%); 26,638 (2%); 16,319 (18%) |
+| Its median | 27,018 | 16,319 |
+| Its CPU µs in the nodes | 686; 472; 445 | 696; 487; 617 |
+| `stoppable`, deliveries/s (steal) | 8,773 (19%); 9,065 (25%); 13,287 (14%) | 16,693 (11%); 8,510 (30%); 11,349 (21%) |
+| Its median | 9,065 | 11,349 |
+| Its CPU µs in the nodes | 1,155; 1,189; 933 | 792; 1,163; 1,006 |
+| Its CPU µs in the block server | 339; 328; 272 | 215; 289; 258 |
+
+**No gain in the rate is shown.** With `continuous`, the pairs with equal steal time are within 2%. Over a quarter of the CPU time is idle in this set-up, so the hold probably seldom acts.
+With `stoppable`, the commit is ahead at similar steal time, but the ranges overlap and no run had a quiet host. The unbound set-up, which saturates the CPUs, was not compared.
