@@ -252,6 +252,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 310 | [An import gave a file the content of one on another filesystem](310-import-links-across-filesystems.md) |
 | 311 | [The repair of a journal's header lost returned writes](311-repair-skips-blocks.md) |
 | 330 | [A frozen node kept a directory's old ACL](330-frozen-node-keeps-acl.md) |
+| 332 | [Inodes that were created during an eviction counted as pinned](332-new-inodes-counted-as-pinned.md) |
 
 ## Leads
 

@@ -127,8 +127,14 @@ Task<> CacheInvalidator::run_evictions() {
     co_await evict_unlinked_nodes(find_nodes(inodes));
     if (has_excess_nodes()) {
       excess_eviction_count.add();
-      co_await evict_excess_nodes();
-      retained_node_count_ = nodes_.get_node_count();
+      const size_t node_count = nodes_.get_node_count();
+      const std::vector<NodeId> ids = select_excess_nodes();
+      co_await evict_excess_nodes(ids);
+      // A node that was added during the eviction has not survived it.
+      retained_node_count_ = node_count - std::ranges::count_if(ids, [&](NodeId id) {
+                               return nodes_.find_node(id) == nullptr;
+                             });
+      enforce_node_limit();
     }
   }
 }
@@ -184,8 +190,7 @@ Task<> CacheInvalidator::evict_unlinked_nodes(std::vector<NodeId> ids) {
 
 // These inodes still have their names. The node cannot tell whether one is a working directory or a
 // mount point, which an entry invalidation would break.
-Task<> CacheInvalidator::evict_excess_nodes() {
-  std::vector<NodeId> ids = select_excess_nodes();
+Task<> CacheInvalidator::evict_excess_nodes(std::vector<NodeId> ids) {
   co_await prune_nodes(ids);
   const auto is_remaining_directory = [&](NodeId id) {
     const KernelNode* const node = nodes_.find_node(id);
@@ -206,6 +211,7 @@ Task<> CacheInvalidator::evict_excess_nodes() {
 Task<> CacheInvalidator::prune_nodes(std::span<const NodeId> ids) {
   if (can_prune_ && !ids.empty()) {
     co_await notifier_.prune_nodes(ids);
+    co_await notifier_.wait_for_queued_notifications();
     co_await sleep_for(kBatchDelay);
   }
 }

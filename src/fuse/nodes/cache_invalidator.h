@@ -42,7 +42,7 @@ class CacheInvalidator {
   Task<> retry_unlinked_inodes();
   Task<> evict_unlinked_nodes(std::vector<NodeId> ids);
   bool has_excess_nodes() const;
-  Task<> evict_excess_nodes();
+  Task<> evict_excess_nodes(std::vector<NodeId> ids);
   Task<> prune_nodes(std::span<const NodeId> ids);
   Task<> invalidate_entries(std::vector<NodeId> ids);
   std::vector<NodeId> find_nodes(const std::vector<InodeId>& inodes) const;
@@ -52,7 +52,7 @@ class CacheInvalidator {
   Notifier& notifier_;
   const MountRoot& root_;
   size_t max_node_count_;
-  size_t retained_node_count_ = 0;  // The least count since the last eviction of excess nodes.
+  size_t retained_node_count_ = 0;  // At most this many survived the last excess eviction.
   bool can_prune_ = false;
   std::vector<InodeId> unlinked_inodes_;
   std::set<InodeId> retried_inodes_;          // The unlinked inodes that may still have a node.
