@@ -16,6 +16,7 @@ set -euo pipefail
 tandemfs=${TANDEMFS:-$(dirname "${BASH_SOURCE[0]}")/../../build/tandemfs}
 work_directory=$(mktemp -d "${TMPDIR:-/var/tmp}/tandemfs-bench.XXXXXX")
 cluster=$work_directory/cluster
+generator_wrapper=()
 chmod 755 "$work_directory"
 if [[ -n ${CPU_CGROUP:-} ]]; then echo $$ >"$CPU_CGROUP/cgroup.procs"; fi
 cp "${GENERATOR:-$tandemfs}" "$work_directory/generator"
@@ -130,9 +131,11 @@ measure_seconds() {
   awk -v start="$start_time" -v end="$EPOCHREALTIME" 'BEGIN {printf "%.3f", end - start}'
 }
 
-# Root passes every permission check without work, so it generates no load.
+# Root passes every permission check without work, so it generates no load. The array
+# `generator_wrapper` is a command that runs the generator.
 run_as_generator() {
-  if ((EUID == 0)); then setpriv --reuid nobody --regid nogroup --clear-groups "$@"; else "$@"; fi
+  if ((EUID == 0)); then set -- setpriv --reuid nobody --regid nogroup --clear-groups "$@"; fi
+  "${generator_wrapper[@]}" "$@"
 }
 
 # run_bench OPTION... prints the JSON result of the delivery benchmark.

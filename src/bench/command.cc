@@ -89,9 +89,16 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
       command
           .add_option("--duration", options.duration_seconds, "Measured seconds, after --warmup")
           ->check(CLI::Range(0.001, 1e7));
-  command.add_option("--count", options.delivery_count, "Total deliveries, instead of --duration")
+  auto* count =
+      command
+          .add_option("--count", options.delivery_count, "Total deliveries, instead of --duration")
+          ->check(CLI::Range(uint64_t{1}, bench::kMaxDeliveryCount))
+          ->excludes(duration);
+  command
+      .add_option("--count-per-mount", options.mount_delivery_count,
+                  "Deliveries that each mount starts after --warmup, instead of --duration")
       ->check(CLI::Range(uint64_t{1}, bench::kMaxDeliveryCount))
-      ->excludes(duration);
+      ->excludes(duration, count);
   command.add_option("--warmup", options.warmup_seconds, "Seconds that are verified, not measured")
       ->check(CLI::Range(0.0, 1e7));
   command
@@ -151,7 +158,10 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   add_load_options(command, options);
   add_verification_options(command, options);
   add_group_options(command, options.group);
-  command.add_flag("--json", arguments->use_json, "Print the result as one line of JSON");
+  auto* json =
+      command.add_flag("--json", arguments->use_json, "Print the result as one line of JSON");
+  command.add_flag("--report-mounts", options.reports_mounts, "Add each mount's times to the JSON")
+      ->needs(json);
   command.add_flag_callback(
       "--quiet", [&options] { options.show_progress = false; }, "Show no progress");
   command.callback([arguments, &exit_code] {

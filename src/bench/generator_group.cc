@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, acknowledged_count, unknown_count, co
 namespace {
 
 using namespace std::chrono_literals;
-using HistogramCounts = std::array<uint64_t, sizeof(Histogram) / sizeof(uint64_t)>;
+using HistogramCounts = std::array<uint64_t, sizeof(Latencies) / sizeof(uint64_t)>;
 
 constexpr auto kBarrierTimeout = 600s;
 constexpr auto kBarrierPollInterval = 20ms;
@@ -107,7 +107,7 @@ void add_load(const LoadReport& load, LoadReport& total) {
   }
 }
 
-void finish_merged_load(const Histogram& latency_us, LoadReport& total) {
+void finish_merged_load(const Latencies& latencies, LoadReport& total) {
   if (total.delivery_count == 0) {
     return;
   }
@@ -118,7 +118,7 @@ void finish_merged_load(const Histogram& latency_us, LoadReport& total) {
   for (double& mean : total.mean_step_ms) {
     mean /= count;
   }
-  set_percentiles(latency_us, total);
+  set_percentiles(latencies, total);
 }
 
 void add_counts(const Report& report, Report& total) {
@@ -134,10 +134,11 @@ void add_counts(const Report& report, Report& total) {
   }
 }
 
-Result<Report> merge_results(const BenchOptions& options, const GroupDirectory& directory) {
+Result<Report> merge_results(const BenchOptions& options, const GroupDirectory& directory,
+                             const std::vector<MountReport>& own_mounts) {
   Report total{.directory = options.workload.directory};
-  LoadReport load;
-  Histogram latency_us;
+  LoadReport load{.mounts = own_mounts};
+  Latencies latencies;
   Bytes buffer;
   for (uint32_t index = 0; index < options.group.size; ++index) {
     const std::string path = directory.get_path("result", index);
@@ -148,13 +149,13 @@ Result<Report> merge_results(const BenchOptions& options, const GroupDirectory& 
       add_load(result.at("load"), load);
       // get() would expand to one expression for each element, on which clang-tidy stalls.
       HistogramCounts counts;
-      auto histogram = std::bit_cast<Histogram>(result.at("latency_us").get_to(counts));
-      latency_us.add_counts(histogram);
+      auto histograms = std::bit_cast<Latencies>(result.at("latency_us").get_to(counts));
+      latencies.add_counts(histograms);
     } catch (const nlohmann::json::exception& error) {
       return make_error(EBADMSG, fmt::format("result file {:?}: {}", path, error.what()));
     }
   }
-  finish_merged_load(latency_us, load);
+  finish_merged_load(latencies, load);
   total.load = std::move(load);
   return total;
 }
@@ -196,18 +197,15 @@ Result<Report> run_generator_group(BenchOptions options) {
   Report counts;
   collect_counts(state, counts);
   TRY(verify_next_generator(options, directory, counts));
-  Histogram latency_us;
-  for (const size_t index : mount_indexes) {
-    latency_us.add_counts(state.mounts[index].latency_us);
-  }
-  const nlohmann::json result = {{"counts", counts},
-                                 {"load", load},
-                                 {"latency_us", std::bit_cast<HistogramCounts>(latency_us)}};
+  const nlohmann::json result = {
+      {"counts", counts},
+      {"load", load},
+      {"latency_us", std::bit_cast<HistogramCounts>(sum_latencies(state))}};
   File result_file = TRY(directory.create_file("result"));
   TRY(result_file.write_all(as_byte_span(result.dump())));
   TRY(result_file.close());
   TRY(directory.wait_for_group("verified"));
-  return merge_results(options, directory);
+  return merge_results(options, directory, load.mounts);
 }
 
 }  // namespace tandemfs::bench

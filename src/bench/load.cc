@@ -17,6 +17,8 @@ using Seconds = std::chrono::duration<double>;
 
 double convert_ns_to_ms(auto nanoseconds) { return static_cast<double>(nanoseconds) / 1e6; }
 
+double convert_ns_to_seconds(uint64_t nanoseconds) { return convert_ns_to_ms(nanoseconds) / 1e3; }
+
 double get_percentile_ms(const Histogram& latency_us, double percent) {
   return static_cast<double>(latency_us.get_percentile(percent)) / 1e3;
 }
@@ -35,7 +37,7 @@ Schedule create_schedule(const BenchOptions& options) {
   schedule.start = Clock::now() + 20ms + options.mounts.size() * 3ms;
   schedule.warmup_end =
       schedule.start + std::chrono::round<Clock::duration>(Seconds(options.warmup_seconds));
-  schedule.end = options.delivery_count != 0
+  schedule.end = options.has_fixed_count()
                      ? Clock::time_point::max()
                      : schedule.warmup_end +
                            std::chrono::round<Clock::duration>(Seconds(options.duration_seconds));
@@ -82,12 +84,17 @@ class LoadMonitor {
   }
 
   LoadReport create_report(double cpu_seconds) {
-    const Histogram latency_us = sum_histograms();
-    report_.delivery_count = latency_us.get_count();
+    const Latencies latencies = sum_latencies(state_);
+    report_.delivery_count = latencies.delivery.get_count();
     const double divisor = std::max(static_cast<double>(report_.delivery_count), 1.0);
     Clock::time_point last_completion = schedule_.warmup_end;
     double megabytes = 0;
-    for (const MountState& mount : mounts_) {
+    Histogram small_latency_us;
+    for (MountState& mount : mounts_) {
+      small_latency_us.add_counts(mount.small_latency_us);
+      if (state_.options.reports_mounts) {
+        report_.mounts.push_back(create_mount_report(mount));
+      }
       last_completion =
           std::max(last_completion, Clock::time_point(Clock::duration(mount.last_completion_ns)));
       megabytes += static_cast<double>(mount.delivered_bytes) / 1e6;
@@ -101,7 +108,7 @@ class LoadMonitor {
         report_.mean_step_ms[step] += convert_ns_to_ms(mount.step_total_ns[step].load()) / divisor;
       }
     }
-    if (state_.options.delivery_count == 0 && !counters_.is_stop_requested) {
+    if (!state_.options.has_fixed_count() && !counters_.is_stop_requested) {
       last_completion = std::max(last_completion, schedule_.end);
     }
     report_.seconds = Seconds(last_completion - schedule_.warmup_end).count();
@@ -111,9 +118,8 @@ class LoadMonitor {
       report_.generator_cpu_us_per_delivery =
           cpu_seconds * 1e6 / static_cast<double>(state_.get_started_count());
     }
-    set_percentiles(latency_us, report_);
-    report_.small_p99_ms = std::min(
-        get_percentile_ms(sum_histograms(&MountState::small_latency_us), 99), report_.max_ms);
+    set_percentiles(latencies, report_);
+    report_.small_p99_ms = std::min(get_percentile_ms(small_latency_us, 99), report_.max_ms);
     report_.generator_cpu_cores = cpu_seconds / Seconds(Clock::now() - schedule_.start).count();
     if (state_.options.consumers_per_mount == 0) {
       report_.consumer_backlog = 0;
@@ -122,17 +128,23 @@ class LoadMonitor {
   }
 
  private:
-  Histogram sum_histograms(Histogram MountState::* histogram = &MountState::latency_us) const {
-    Histogram total;
-    for (MountState& mount : mounts_) {
-      total.add_counts(mount.*histogram);
+  MountReport create_mount_report(const MountState& mount) const {
+    const Clock::time_point finish_time(Clock::duration(mount.last_completion_ns));
+    MountReport report{
+        .delivery_count = mount.latencies.delivery.get_count(),
+        .finish_seconds = std::max(Seconds(finish_time - schedule_.warmup_end).count(), 0.0),
+        .latency_seconds = convert_ns_to_seconds(mount.latency_total_ns),
+        .cpu_seconds = convert_ns_to_seconds(mount.cpu_ns),
+        .run_queue_seconds = convert_ns_to_seconds(mount.run_queue_ns)};
+    for (const auto& step_ns : mount.step_total_ns) {
+      report.call_seconds += convert_ns_to_seconds(step_ns);
     }
-    return total;
+    return report;
   }
 
   uint64_t count_unsent_deliveries(const MountState& mount) const {
     const BenchOptions& options = state_.options;
-    if (options.rate == 0 || options.delivery_count != 0 || counters_.is_stop_requested) {
+    if (options.rate == 0 || options.has_fixed_count() || counters_.is_stop_requested) {
       return 0;
     }
     const auto scheduled_count =
@@ -144,7 +156,10 @@ class LoadMonitor {
   }
 
   void take_sample() {
-    Histogram interval = sum_histograms();
+    Histogram interval;
+    for (MountState& mount : mounts_) {
+      interval.add_counts(mount.latencies.delivery);
+    }
     interval.subtract_counts(sampled_latency_us_);
     sampled_latency_us_.add_counts(interval);
     const Sample sample{interval.get_count(), get_percentile_ms(interval, 99)};
@@ -186,7 +201,20 @@ class LoadMonitor {
 
 }  // namespace
 
-void set_percentiles(const Histogram& latency_us, LoadReport& report) {
+Latencies sum_latencies(RunState& state) {
+  Latencies total;
+  for (MountState& mount : state.mounts.first(state.options.mounts.size())) {
+    total.add_counts(mount.latencies);
+  }
+  return total;
+}
+
+void set_percentiles(const Latencies& latencies, LoadReport& report) {
+  for (size_t step = 0; step < kStepNames.size(); ++step) {
+    report.step_p50_ms[step] = get_percentile_ms(latencies.steps[step], 50);
+    report.step_p99_ms[step] = get_percentile_ms(latencies.steps[step], 99);
+  }
+  const Histogram& latency_us = latencies.delivery;
   report.p50_ms = std::min(get_percentile_ms(latency_us, 50), report.max_ms);
   report.p99_ms = std::min(get_percentile_ms(latency_us, 99), report.max_ms);
   report.p999_ms = std::min(get_percentile_ms(latency_us, 99.9), report.max_ms);

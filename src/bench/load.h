@@ -12,6 +12,9 @@ namespace tandemfs::bench {
 Result<LoadReport> run_load(RunState& state, const std::vector<size_t>& mount_indexes);
 
 // Requires report.max_ms, which bounds the percentiles.
-void set_percentiles(const Histogram& latency_us, LoadReport& report);
+void set_percentiles(const Latencies& latencies, LoadReport& report);
+
+// Of all mounts of `state`.
+Latencies sum_latencies(RunState& state);
 
 }  // namespace tandemfs::bench

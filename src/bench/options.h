@@ -48,6 +48,7 @@ struct BenchOptions {
                ? 0
                : 1 + mount_index / mounts_per_host;
   }
+  bool has_fixed_count() const { return delivery_count != 0 || mount_delivery_count != 0; }
   bool is_measured(size_t mount_index) const {
     return std::ranges::count(unmeasured_mounts, mounts[mount_index]) == 0;
   }
@@ -72,6 +73,9 @@ struct BenchOptions {
   double interval_seconds = 1;  // Of the timeline.
   // If not 0, replaces duration_seconds.
   uint64_t delivery_count = 0;
+  // So does this: the deliveries that each mount starts after the warm-up.
+  uint64_t mount_delivery_count = 0;
+  bool reports_mounts = false;
   bool skip_fsync = false;
   bool fsync_directory = false;
   bool consumers_rename = false;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/thread_times.h"
 #include "bench/message.h"
 #include "library/tandemfs.h"
 
@@ -30,14 +31,21 @@ class Producer {
     while (!mount_.has_failed && !counters.is_stop_requested &&
            counters.next_id < state_.get_delivery_limit()) {
       const Clock::time_point scheduled_time = take_scheduled_time();
-      if (std::max(scheduled_time, Clock::now()) >= schedule_.end) {
-        return;
+      if (std::max(scheduled_time, Clock::now()) >= schedule_.end ||
+          (options_.mount_delivery_count != 0 && scheduled_time >= schedule_.warmup_end &&
+           mount_.started_count++ >= options_.mount_delivery_count)) {
+        break;
       }
       std::this_thread::sleep_until(scheduled_time);
       const uint64_t id = counters.next_id++;
       if (id < state_.get_delivery_limit()) {
         run_delivery(id, scheduled_time);
       }
+    }
+    if (initial_times_) {
+      const ThreadTimes times = read_thread_times();
+      mount_.cpu_ns += (times.cpu_time - initial_times_->cpu_time).count();
+      mount_.run_queue_ns += (times.run_queue_time - initial_times_->run_queue_time).count();
     }
   }
 
@@ -164,7 +172,11 @@ class Producer {
       return;
     }
     const int64_t latency_ns = (step_end_time_ - scheduled_time).count();
-    mount_.latency_us.record_value(latency_ns / 1000);
+    if (!initial_times_) {
+      initial_times_ = read_thread_times();
+    }
+    mount_.latency_total_ns += latency_ns;
+    mount_.latencies.delivery.record_value(latency_ns / 1000);
     if (size_bytes <= kMaxSmallBodyBytes) {
       mount_.small_latency_us.record_value(latency_ns / 1000);
     }
@@ -173,7 +185,10 @@ class Producer {
                   now_ns - std::max<int64_t>(previous_ns, start_time.time_since_epoch().count()));
     mount_.delivered_bytes += size_bytes;
     for (size_t step = 0; step < step_durations_.size(); ++step) {
-      mount_.step_total_ns[step] += step_durations_[step].count();
+      if (const int64_t step_ns = step_durations_[step].count(); step_ns > 0) {
+        mount_.step_total_ns[step] += step_ns;
+        mount_.latencies.steps[step].record_value(step_ns / 1000);
+      }
     }
   }
 
@@ -186,6 +201,7 @@ class Producer {
   Bytes buffer_;
   std::unique_ptr<tandemfs_channel, void (*)(tandemfs_channel*)> channel_{nullptr,
                                                                           tandemfs_close_channel};
+  std::optional<ThreadTimes> initial_times_;  // At the end of the first measured delivery.
   Clock::time_point step_end_time_;
   std::array<std::chrono::nanoseconds, kStepNames.size()> step_durations_{};
 };

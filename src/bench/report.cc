@@ -120,6 +120,16 @@ std::string format_as_json(const Report& report) {
                  {"generator_cpu_us_per_delivery", load->generator_cpu_us_per_delivery}});
     for (size_t step = 0; step < kStepNames.size(); ++step) {
       json["mean_step_ms"][kStepNames[step]] = load->mean_step_ms[step];
+      json["step_p50_ms"][kStepNames[step]] = load->step_p50_ms[step];
+      json["step_p99_ms"][kStepNames[step]] = load->step_p99_ms[step];
+    }
+    for (const MountReport& mount : load->mounts) {
+      json["mounts"].push_back({{"deliveries", mount.delivery_count},
+                                {"finish_seconds", mount.finish_seconds},
+                                {"latency_seconds", mount.latency_seconds},
+                                {"call_seconds", mount.call_seconds},
+                                {"cpu_seconds", mount.cpu_seconds},
+                                {"run_queue_seconds", mount.run_queue_seconds}});
     }
     json["timeline_start_unix_seconds"] = load->timeline_start_unix_seconds;
     json["timeline"] = nlohmann::json::array();

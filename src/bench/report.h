@@ -16,6 +16,16 @@ struct Sample {
   double p99_ms = 0;
 };
 
+// The times are sums over the mount's measured deliveries.
+struct MountReport {
+  uint64_t delivery_count = 0;
+  double finish_seconds = 0;  // From the end of the warm-up to the last delivery.
+  double latency_seconds = 0;
+  double call_seconds = 0;  // The latency without the wait for a free thread.
+  double cpu_seconds = 0;
+  double run_queue_seconds = 0;
+};
+
 // Measurements of the load phase, without the warm-up.
 struct LoadReport {
   double seconds = 0;
@@ -29,6 +39,8 @@ struct LoadReport {
   double max_ms = 0;
   double longest_stall_ms = 0;
   std::array<double, kStepNames.size()> mean_step_ms{};
+  std::array<double, kStepNames.size()> step_p50_ms{};
+  std::array<double, kStepNames.size()> step_p99_ms{};
   // Open loop: deliveries of live mounts that were scheduled before the end and never started.
   uint64_t unsent_count = 0;
   // Acknowledged names minus consumed ones when the producers finished.
@@ -37,6 +49,8 @@ struct LoadReport {
   double generator_cpu_us_per_delivery = 0;
   double timeline_start_unix_seconds = 0;
   std::vector<Sample> timeline;
+  // With BenchOptions::reports_mounts. In a group, only this generator's.
+  std::vector<MountReport> mounts;
 };
 
 struct Report {

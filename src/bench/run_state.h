@@ -50,6 +50,19 @@ enum class Mismatch : size_t { kMissing, kCorrupt, kWrongMessage, kDuplicate, kT
 inline constexpr std::array kMismatchNames = {"missing", "corrupt", "wrong_message", "duplicate",
                                               "temporary_name"};
 
+// In microseconds.
+struct Latencies {
+  void add_counts(Latencies& other) {
+    delivery.add_counts(other.delivery);
+    for (size_t step = 0; step < steps.size(); ++step) {
+      steps[step].add_counts(other.steps[step]);
+    }
+  }
+
+  Histogram delivery;
+  std::array<Histogram, kStepNames.size()> steps;
+};
+
 struct alignas(64) MountState {
   std::atomic<bool> has_failed;
   std::atomic<uint64_t> next_schedule_index;
@@ -58,8 +71,13 @@ struct alignas(64) MountState {
   std::atomic<int64_t> longest_stall_ns;
   std::atomic<int64_t> max_latency_ns;
   std::atomic<uint64_t> delivered_bytes;
+  std::atomic<uint64_t> started_count;
+  std::atomic<uint64_t> latency_total_ns;
+  // Of the delivering threads.
+  std::atomic<uint64_t> cpu_ns;
+  std::atomic<uint64_t> run_queue_ns;
   std::array<std::atomic<uint64_t>, kStepNames.size()> step_total_ns;
-  Histogram latency_us;
+  Latencies latencies;
   Histogram small_latency_us;  // Of the bodies up to kMaxSmallBodyBytes.
 };
 

@@ -3,12 +3,15 @@
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "base/counter.h"
 #include "base/gauge.h"
+#include "base/text_file.h"
+#include "base/thread_times.h"
 #include "runtime/latency_histogram.h"
 
 namespace tandemfs {
@@ -60,6 +63,34 @@ ClientMetric convert_histogram(const LatencyHistogram::Snapshot& snapshot) {
   return metric;
 }
 
+// Of the main thread and the block server's threads. The others are idle or short-lived.
+void add_thread_times(std::vector<MetricFamily>& families) {
+  MetricFamily cpu = make_family("thread.cpu", "_seconds_total", MetricType::Counter, "The time");
+  MetricFamily run_queue =
+      make_family("thread.run_queue", "_seconds_total", MetricType::Counter, "The time");
+  std::map<std::string, int> thread_counts;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread("/proc/self/task", error), end;
+       !error && thread != end; thread.increment(error)) {
+    std::string name = read_text_file(thread->path() / "comm").value_or("");
+    std::erase(name, '\n');
+    if (thread->path().filename() == std::to_string(getpid())) {
+      name = "main";
+    } else if (name.starts_with("block-")) {
+      name += fmt::format("-{}", thread_counts[name]++);
+    } else {
+      continue;
+    }
+    const ThreadTimes times = read_thread_times(thread->path());
+    cpu.metric.push_back(
+        {.label = {{"thread", name}}, .counter = {convert_to_seconds(times.cpu_time)}});
+    run_queue.metric.push_back(
+        {.label = {{"thread", name}}, .counter = {convert_to_seconds(times.run_queue_time)}});
+  }
+  families.push_back(std::move(cpu));
+  families.push_back(std::move(run_queue));
+}
+
 // One program has the metrics of all roles, so a histogram is omitted until it has a sample.
 // Counters are exported from zero, because increase() would miss the first rare event otherwise.
 class ProcessMetrics final : public prometheus::Collectable {
@@ -83,6 +114,7 @@ class ProcessMetrics final : public prometheus::Collectable {
       families.push_back(make_family(name, "_seconds", MetricType::Histogram, "The duration of"));
       families.back().metric = std::move(metrics);
     }
+    add_thread_times(families);
     return families;
   }
 };

@@ -24,12 +24,14 @@
 #include "net/send_batcher.h"
 #include "net/socket_stream.h"
 #include "net/tcp.h"
+#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 namespace {
 
 Counter timer_update_count("net.timerfd_settime_calls");
 Counter wakeup_count("net.eventfd_write_calls");
+LatencyHistogram hold_latency("net.send_hold");
 
 Duration read_clock(clockid_t clock) {
   timespec time{};
@@ -188,6 +190,7 @@ struct EventLoop::State {
   std::optional<CpuLoad> cpu_load;  // Set if polling or batching needs it.
   std::function<size_t()> count_waiting_clients;
   SendBatcher send_batcher;
+  std::optional<Instant> hold_start_time;
   std::array<uint64_t, 128> random_values{};
   size_t unused_random_count = 0;
   std::optional<TerminationSignals> termination_signals;
@@ -217,7 +220,11 @@ Instant EventLoop::flush_unless_held() {
     const std::optional<Instant> deadline = state_->send_batcher.get_hold_deadline(
         now, waiting_count, state_->cpu_load->get_threads_per_cpu(now));
     if (deadline && !state_->poller.has_urgent_output()) {
+      state_->hold_start_time = state_->hold_start_time.value_or(now);
       return *deadline;
+    }
+    if (const std::optional<Instant> start_time = std::exchange(state_->hold_start_time, {})) {
+      hold_latency.record(now - *start_time);
     }
     state_->send_batcher.record_send(waiting_count);
   }

@@ -2,6 +2,7 @@
 
 #include "base/planted_bug.h"
 #include "fs/buffer/block_io.h"
+#include "fs/transaction/wait_latencies.h"
 
 namespace tandemfs {
 
@@ -20,6 +21,7 @@ Task<> TransactionContext::confirm_admission() const {
   if (!co_await device->confirm_registration()) {
     co_await wait_for_cancellation();
   }
+  ping_wait_latency.record(get_time() - start_time);
   node.membership->record_ping_wait(start_time);
 }
 

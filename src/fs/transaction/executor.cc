@@ -1,5 +1,7 @@
 #include "fs/transaction/executor.h"
 
+#include "fs/transaction/wait_latencies.h"
+
 namespace tandemfs {
 
 bool TransactionExecutor::start_execution(TransactionBody& body, Completion& completion,
@@ -32,26 +34,37 @@ Task<> TransactionExecutor::serve_transactions() {
       run_body();
     }
     while (!completion_->is_finished) {
+      wait_start_time_ = get_time();
+      LatencyHistogram* task_latency = &other_wait_latency;
       Task<Status> task;
       if (error_code_ == kRestart) {
+        if (transaction.absorbable_request_) {
+          task_latency = &lock_wait_latency;
+        } else if (!transaction.page_requests_.empty()) {
+          task_latency = &page_wait_latency;
+        }
         task = transaction.begin_restart();
       } else if (error_code_ == 0 && !transaction.preparations_.empty()) {
         task = transaction.run_preparations();
       } else if (!transaction.is_ready_to_finish()) {
         co_await transaction.wait_until_ready_to_finish();
+        record_wait(other_wait_latency);
       }
       if (task) {
         if (Status status = co_await std::exchange(task, {}); !status) {
           error_code_ = status.error().code;
           body_->set_error(std::move(status.error()));
         }
+        record_wait(*task_latency);
       }
       if (error_code_ != kRestart) {
         try_finish();
         continue;
       }
       for (Transaction::HeldLock& held : transaction.begin_lock_waits()) {
-        if (!transaction.accept_guard(held, co_await transaction.request_lock(held))) {
+        LockGuard guard = co_await transaction.request_lock(held);
+        record_wait(lock_wait_latency);
+        if (!transaction.accept_guard(held, std::move(guard))) {
           break;
         }
       }
@@ -65,8 +78,17 @@ Task<> TransactionExecutor::serve_transactions() {
             completion_->durable_sequence != 0
                 ? session_.journal->request_durability(completion_->durable_sequence)
                 : nullptr) {
+      wait_start_time_ = get_time();
       co_await queue->wait();
+      record_wait(journal_wait_latency);
     }
+  }
+}
+
+void TransactionExecutor::record_wait(LatencyHistogram& latency) {
+  if (kind_ != OperationKind::kBackground) {
+    const Instant now = get_time();
+    latency.record(now - std::exchange(wait_start_time_, now));
   }
 }
 

@@ -5,6 +5,7 @@
 // at a moment when the node had its lease.
 
 #include "fs/transaction/transaction.h"
+#include "runtime/latency_histogram.h"
 
 namespace tandemfs {
 
@@ -71,6 +72,8 @@ class TransactionExecutor {
 
  private:
   Task<> serve_transactions();
+  // Records the time since wait_start_time_, and starts the next wait.
+  void record_wait(LatencyHistogram& latency);
   void run_body();
   // Commits or aborts, unless that needs a wait.
   void try_finish();
@@ -81,6 +84,7 @@ class TransactionExecutor {
   Completion* completion_ = nullptr;
   OperationKind kind_ = OperationKind::kBackground;
   int error_code_ = 0;  // Of the body's result.
+  Instant wait_start_time_;
   Task<> server_;
 };
 

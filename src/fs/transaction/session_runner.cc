@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
+#include "fs/transaction/wait_latencies.h"
 
 namespace tandemfs {
 namespace {
@@ -63,7 +64,9 @@ Task<Result<bool>> SessionRunner::wait_for_record(RecordId record) {
           co_return is_record_committed(record.journal_id, record.sequence) ||
               is_bug_planted(PlantedBug::kIgnoreLostCreate);
         }
+        const Instant start_time = get_time();
         co_await session.journal->wait_until_durable(record.sequence);
+        journal_wait_latency.record(get_time() - start_time);
         co_return true;
       });
 }
