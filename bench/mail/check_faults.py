@@ -376,7 +376,7 @@ def main() -> int:
                 print(f"{count:7} {event[:240]}")
         counters = volume.read_counters()
         print(*(f"{name}={counters[name]}" for name in (
-            "fuse.cached_entries", "fuse.revoked_entries", "fuse.attribute_cache_periods",
+            "fuse.cached_entries", "fuse.revoked_entries",
             "fuse.early_create_replies", "fuse.repeated_creates", "fuse.prefetched_listings")))
     print(f"{len(checker.violations)} violations")
     return 1 if checker.violations else 0

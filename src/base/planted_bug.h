@@ -37,7 +37,6 @@ enum class PlantedBug {
   kKeepStagedOrphan,
   kIgnoreEventOrder,
   kKeepCachedEntries,
-  kKeepCachedAttributes,
   kIgnoreLostCreate,
 };
 

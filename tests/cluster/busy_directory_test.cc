@@ -113,7 +113,10 @@ TEST_F(BusyDirectoryTest, KernelCachesNoFileAndSkipsNoPermissionCheck) {
   run_checked_command({"setfacl", "-m", "u:1000:r", base / "acl"});
   use_path(base / "public/inner");
   use_path_briefly(base / "public/file", 50ms);
-  EXPECT_FALSE(is_cached(base / "public/file"));
+  const FileDescriptor parent = open_file(base / "public", O_PATH);
+  const uint64_t request_count = query_counter("node-0", "fuse.requests");
+  EXPECT_TRUE(FileDescriptor(openat(parent.get(), "file", O_PATH | O_CLOEXEC)));
+  EXPECT_GE(query_counter("node-0", "fuse.requests"), request_count + 2);  // GETATTR and LOOKUP.
   for (const char* name : {"private/inner", "acl/inner"}) {
     use_path(base / name);
     run_as_user(kUser, [&] { EXPECT_EQ(try_open(base / name, O_PATH), EACCES) << name; });
@@ -230,18 +233,16 @@ TEST_F(BusyDirectoryTest, PausedNodeFollowsNoEntryPastItsLease) {
     results.push_back(start_call([&] { return try_stat(old_path / "inner"); }));
     return results;
   };
-  // These walks may precede the rename, because the kernel needs no request for them.
   std::vector<std::future<int>> concurrent_results = start_walks("concurrent");
   auto descriptor_result = start_call([&] { return get_status(inner).st_nlink; });
   auto relative_result = start_call([&] { return get_errno(mkdirat(inner.get(), "made", 0755)); });
 
   ASSERT_EQ(try_rename(remote / base / "old", remote / base / "new"), 0);
-  EXPECT_FALSE(is_cached(old_path));
   std::vector<std::future<int>> later_results = start_walks("later");
   std::this_thread::sleep_for(50ms);
   signal_process("node-0", SIGCONT);
   for (size_t index = 0; index < later_results.size(); ++index) {
-    EXPECT_THAT(concurrent_results[index].get(), AnyOf(0, ENOENT)) << index;
+    EXPECT_EQ(concurrent_results[index].get(), ENOENT) << index;
     EXPECT_EQ(later_results[index].get(), ENOENT) << index;
   }
   EXPECT_GT(descriptor_result.get(), 0);

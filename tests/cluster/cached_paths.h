@@ -1,20 +1,24 @@
 #pragma once
 
-// The kernel's cache of directories, with the clock mode `continuous`.
+// The kernel's cache of the entries of directories.
 
-#include <linux/openat2.h>
-#include <sys/syscall.h>
+#include <sys/stat.h>
 
 #include "cluster/local_cluster.h"
 
 namespace tandemfs {
 
-// Whether the kernel resolves `path` without a request. It then has the entry of each component,
-// and the attributes of each parent.
-inline bool is_cached(const Path& path, int directory = AT_FDCWD) {
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
-  return static_cast<bool>(FileDescriptor(
-      static_cast<int>(syscall(SYS_openat2, directory, path.c_str(), &how, sizeof(how)))));
+// Whether the kernel resolves the directory `path` without a LOOKUP. That reply has size 0, and
+// would replace the size that stat has left in the kernel's inode.
+inline bool is_cached(const Path& path) {
+  Path prefix;
+  return std::ranges::all_of(path, [&](const Path& component) {
+    prefix /= component;
+    const off_t size = get_status(prefix).st_size;
+    struct statx cached{};
+    return statx(AT_FDCWD, prefix.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &cached) == 0 &&
+           std::cmp_equal(cached.stx_size, size);
+  });
 }
 
 // Uses the directory `path` until is_cached is true.

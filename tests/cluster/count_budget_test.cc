@@ -81,14 +81,14 @@ class CountBudgetTest : public ClusterTest {
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
   start_cluster({.node_count = 1});
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
-               {{"node-0", "fuse.requests", 16},
+               {{"node-0", "fuse.requests", 19},
                 {"node-0", "fuse.procfs_reads", kProcfsReadCount},
                 {"node-0", "block.client.pings", 0},
                 {"block", "block.server.durable_writes", 3},
                 {"block", "block.storage.commits", 3}});
 }
 
-// Each permission check reads an ACL, whose reply ends the timeout of the directory's attributes.
+// Each permission check reads an ACL.
 TEST_F(CountBudgetTest, DeliveryIntoAnotherUsersDirectory) {
   start_cluster({.node_count = 1});
   const Path mailbox = create_mailbox("", std::filesystem::perms::all);
@@ -101,7 +101,7 @@ TEST_F(CountBudgetTest, DeliveryIntoAnotherUsersDirectory) {
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
   start_cluster({.node_count = 1});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
-               {{"node-0", "fuse.requests", 16},
+               {{"node-0", "fuse.requests", 28},
                 {"node-0", "fuse.procfs_reads", kProcfsReadCount},
                 {"node-0", "block.client.pings", 0}});
 }

@@ -1,4 +1,4 @@
-// The kernel's cache of the entries and attributes of directories, in both clock modes.
+// The kernel's cache of the entries of directories, in both clock modes.
 // busy_directory_test.cc has the results of single calls after each kind of change.
 
 #include <fmt/format.h>
@@ -30,8 +30,6 @@ class DirectoryCacheTest : public ClusterTest, public testing::WithParamInterfac
     remote = get_mount(1);
   }
 
-  static bool is_continuous() { return GetParam() == "continuous"; }
-
   // The requests of node 0 during `function`.
   uint64_t count_requests(const std::function<void()>& function) {
     const uint64_t initial_count = query_counter("node-0", "fuse.requests");
@@ -40,20 +38,7 @@ class DirectoryCacheTest : public ClusterTest, public testing::WithParamInterfac
   }
 
   // Returns when an open of `relative_path` on the first mount needs no LOOKUP.
-  void cache_local_directory(const Path& relative_path) {
-    if (is_continuous()) {
-      cache_directory(local / relative_path);
-      return;
-    }
-    constexpr uint64_t kOpenCount = 20;
-    const auto open_directory = [&] {
-      for (uint64_t count = 0; count < kOpenCount; ++count) {
-        open_file(local / relative_path, O_PATH);
-      }
-    };
-    const uint64_t depth = std::ranges::distance(relative_path);
-    ASSERT_TRUE(wait_until([&] { return count_requests(open_directory) == kOpenCount * depth; }));
-  }
+  void cache_local_directory(const Path& relative_path) { cache_directory(local / relative_path); }
 
   Path local;
   Path remote;
@@ -61,6 +46,7 @@ class DirectoryCacheTest : public ClusterTest, public testing::WithParamInterfac
 
 TEST_P(DirectoryCacheTest, IdleMountGetsNoRequestAndItsTimeoutsEnd) {
   create_directories(local / "a/b");
+  EXPECT_FALSE(is_cached(local / "a/b"));
   cache_local_directory("a/b");
   std::this_thread::sleep_for(200ms);
   EXPECT_EQ(count_requests([] { std::this_thread::sleep_for(2500ms); }), 0);
@@ -264,18 +250,9 @@ TEST_P(DirectoryCacheTest, HistoryWithMovesStarvedCallersPausesAndRestartsIsLine
     });
   }
   std::mt19937 random(1);
-  uint64_t cached_change_count = 0;
   for (uint64_t round = 0; round < select_size(30, 900) && !HasFailure(); ++round) {
     const auto variable = Variable(round % Variable::kVariableCount);
-    const uint64_t initial_count = query_counter("node-0", "fuse.cached_entries");
-    if (is_continuous()) {
-      cache_directory(local / history.get_used_path(variable));
-    } else {
-      // The observers' requests hide those of cache_local_directory.
-      ASSERT_TRUE(wait_until(
-          [&] { return query_counter("node-0", "fuse.cached_entries") > cached_change_count; }));
-      cached_change_count = initial_count;
-    }
+    cache_local_directory(history.get_used_path(variable));
     if (round % 6 == 5) {
       pause_process("node-0");
       for (size_t other = 0; other < Variable::kVariableCount; ++other) {
@@ -302,7 +279,7 @@ INSTANTIATE_TEST_SUITE_P(, DirectoryCacheTest, testing::Values("stoppable", "con
 INSTANTIATE_TEST_SUITE_P(, ShortLeaseDirectoryCacheTest, testing::Values("stoppable", "continuous"),
                          [](const auto& mode) { return mode.param; });
 
-class AttributeCacheTest : public ClusterTest {
+class CachedPathTest : public ClusterTest {
  protected:
   void SetUp() override {
     start_cluster({.node_count = 2, .lock_server_count = 1});
@@ -319,24 +296,8 @@ class AttributeCacheTest : public ClusterTest {
   Path remote;
 };
 
-// A stat that is preempted after its test of the timeout reads the same fields as this call.
-TEST_F(AttributeCacheTest, LookupKeepsTheCachedFieldsInTheKernelsInode) {
-  create_directories(local / "child");
-  const FileDescriptor directory = open_file(local, O_PATH);
-  cache_directory(local / ".");
-  const struct stat expected = get_status(directory);
-  ASSERT_EQ(get_errno(mkdir(local.c_str(), 0755)), EEXIST);
-  struct statx actual{};
-  ASSERT_EQ(
-      statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &actual),
-      0);
-  EXPECT_EQ(actual.stx_nlink, 3);
-  EXPECT_EQ(actual.stx_size, expected.st_size);
-  EXPECT_EQ(actual.stx_mtime.tv_nsec, expected.st_mtim.tv_nsec);
-}
-
 // The kernel's ACLs have no timeout.
-TEST_F(AttributeCacheTest, DescriptorHasNoOldAclOnAPausedOrRestartedNode) {
+TEST_F(CachedPathTest, DescriptorHasNoOldAclOnAPausedOrRestartedNode) {
   const FileDescriptor directory = open_file(local, O_DIRECTORY);
   for (const bool is_restart : {false, true}) {
     cache_directory(local / ".");
@@ -355,8 +316,8 @@ TEST_F(AttributeCacheTest, DescriptorHasNoOldAclOnAPausedOrRestartedNode) {
   }
 }
 
-// No permission check then separates the lookups of two calls, as none does those of a rename.
-TEST_F(AttributeCacheTest, LookupAfterThatOfARemovedFileFindsItsName) {
+// Only a permission check tells the lookups of two calls from those of a rename.
+TEST_F(CachedPathTest, LookupAfterThatOfARemovedFileFindsItsName) {
   const FileDescriptor directory = open_file(local, O_PATH);
   const FileDescriptor parent = open_file(local.parent_path(), O_PATH);
   write_file(remote / "existing", "");
@@ -369,7 +330,7 @@ TEST_F(AttributeCacheTest, LookupAfterThatOfARemovedFileFindsItsName) {
 }
 
 // Bug 301. The source has the target's name, and its lookup follows that of an earlier call.
-TEST_F(AttributeCacheTest, RenameAfterTheLookupOfARemovedFileFindsItsSource) {
+TEST_F(CachedPathTest, RenameAfterTheLookupOfARemovedFileFindsItsSource) {
   create_directories(remote / "tmp");
   create_directories(remote / "new");
   const FileDescriptor source = open_file(local / "tmp", O_PATH);
@@ -397,7 +358,7 @@ TEST_F(AttributeCacheTest, RenameAfterTheLookupOfARemovedFileFindsItsSource) {
 }
 
 // Bug 301. The two lookups of "tmp/name" resemble those of a rename onto itself.
-TEST_F(AttributeCacheTest, RenameSeesTheNewTypeOfASourceThatAnEarlierCallLookedUp) {
+TEST_F(CachedPathTest, RenameSeesTheNewTypeOfASourceThatAnEarlierCallLookedUp) {
   create_directories(remote / "tmp");
   create_directories(remote / "new/name");
   write_file(remote / "tmp/name", "");
@@ -417,7 +378,7 @@ TEST_F(AttributeCacheTest, RenameSeesTheNewTypeOfASourceThatAnEarlierCallLookedU
 
 // Bug 302. The source, which was cached, is replaced during the first attempt. During the second,
 // the target's parent ceases to be a descendant of the new source. Each of these restarts the call.
-TEST_F(AttributeCacheTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOnce) {
+TEST_F(CachedPathTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOnce) {
   create_directories(local / "name");
   create_directories(local / "outer/child/to");
   write_file(local / "outer/child/to/name", "");
@@ -463,7 +424,7 @@ TEST_F(AttributeCacheTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestart
 }
 
 // The source has no lookup, which would have found that the ancestry is outdated.
-TEST_F(AttributeCacheTest, RenameOfACachedSourceIntoARemovedDescendantGivesEnoent) {
+TEST_F(CachedPathTest, RenameOfACachedSourceIntoARemovedDescendantGivesEnoent) {
   create_directories(local / "source/child/removed");
   const FileDescriptor from = open_file(local, O_PATH);
   const FileDescriptor removed = open_file(local / "source/child/removed", O_PATH);

@@ -6,7 +6,6 @@
 #include "cluster/cached_paths.h"
 #include "cluster/cpu_occupation.h"
 #include "known_bugs/fault_fixture.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -77,7 +76,7 @@ TEST_F(FrozenNodeTest, DescriptorOfACachedDirectoryHasNoOldMode) {
   EXPECT_EQ(thaw_node_during_call([&] { return get_status(directory).st_mode & 0777; }), 0711);
 }
 
-// The timeout of a GETATTR reply starts when its caller runs again.
+// Bug 331. A timeout in a GETATTR reply would start when its caller runs again.
 class LateTimeoutTest : public FrozenNodeTest {
  protected:
   void SetUp() override {
@@ -120,7 +119,7 @@ class LateTimeoutTest : public FrozenNodeTest {
 TEST_F(LateTimeoutTest, PausedNodeShowsNoOldMode) { EXPECT_TRUE(is_new_mode_visible(false)); }
 
 TEST_F(LateTimeoutTest, NodeWithAFrozenNotifierShowsNoOldMode) {
-  EXPECT_INTERMITTENT_BUG(331, is_new_mode_visible(true));
+  EXPECT_TRUE(is_new_mode_visible(true));
 }
 
 }  // namespace

@@ -51,7 +51,6 @@ constexpr std::array kRarePathCounters = {
     "replay.images_in_converted_blocks",
     "replay.invalid_pages_replaced",
     "replay.mirror_reads",
-    "simulation.cached_attribute_hits",
     "simulation.cached_entry_hits",
     "simulation.crash_images_with_journals",
     "simulation.enospc_errors",

@@ -358,10 +358,6 @@ class ClusterFileSystem final : public FileSystem {
   FileLocks& get_file_locks() override { return file_locks_; }
   MoveWatcher& get_move_watcher() override { return move_watcher_; }
 
-  Task<> run_attribute_period(InodeId directory, AttributePeriodUser user) override {
-    return tandemfs::run_attribute_period(supervisor_, directory, std::move(user));
-  }
-
   std::unique_ptr<PermissionSubscriber> create_permission_subscriber(
       KernelPermissionCache& kernel) override {
     return std::make_unique<PermissionSubscriber>(supervisor_, kernel);

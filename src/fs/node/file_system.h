@@ -13,7 +13,6 @@
 
 #include <string_view>
 
-#include "fs/coherence/attribute_period.h"
 #include "fs/coherence/restart_state.h"
 #include "fs/directory/listing.h"
 #include "fs/mount_options.h"
@@ -152,8 +151,6 @@ class FileSystem {
 
   virtual FileLocks& get_file_locks() = 0;
   virtual MoveWatcher& get_move_watcher() = 0;
-  // See attribute_period.h.
-  virtual Task<> run_attribute_period(InodeId directory, AttributePeriodUser user) = 0;
   // Destroy these three before the filesystem.
   virtual std::unique_ptr<PermissionSubscriber> create_permission_subscriber(
       KernelPermissionCache& kernel) = 0;

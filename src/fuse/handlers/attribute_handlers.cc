@@ -42,10 +42,9 @@ Task<Status> truncate_by_path(MountContext& context, Request& request, NodeId no
 }
 
 Task<Status> serve_permission_helper(MountContext& context, Request& request) {
-  fuse_attr attributes =
+  const fuse_attr attributes =
       CO_TRY(co_await context.kernel_sizes.get_permissions().serve_helper_request(
           request.get_thread_id(), request.get_node_id()));
-  context.attribute_cache.insert_cached_fields(request.get_node_id(), attributes);
   co_return request.reply_with_struct(fuse_attr_out{.attr = attributes});
 }
 
@@ -75,13 +74,11 @@ HandlerResult GetattrHandler::serve_getattr(Request& request) {
 Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId node) {
   const pid_t thread_id = request.get_thread_id();
   const KernelNode& kernel_node = context_.nodes.get_node(node);
-  AttributeCache& cache = context_.attribute_cache;
   context_.walk_barrier.leave_directory(thread_id);
   if (listing_barrier_.is_closed(node)) {
     co_await listing_barrier_.delay_rename(thread_id, node);
   }
   CO_TRY(co_await moved_directories_.check_directory_node(thread_id, node));
-  const uint64_t period_id = cache.get_period_id(node);
   const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
       thread_id, kernel_node.inode, context_.get_device_number()));
   // The kernel uses a cached entry only after this reply.
@@ -90,25 +87,11 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
   }
   CO_TRY(
       co_await context_.kernel_sizes.get_permissions().prepare_reply(thread_id, node, attributes));
-  const bool has_current_parent =
-      context_.move_follower.has_current_parent(kernel_node, attributes);
-  if (!has_current_parent) {
+  if (!context_.move_follower.has_current_parent(kernel_node, attributes)) {
     CO_TRY(co_await moved_directories_.wait_for_current_parent(thread_id, node));
   }
   co_await context_.walk_barrier.enter_directory(thread_id, node);
-  // Later calls may omit this request only if none of the steps above has anything to do for them.
-  const bool is_cacheable = period_id != 0 && has_current_parent &&
-                            kernel_node.permissions.is_current() &&
-                            !context_.entry_cache.has_unlocked_entries() &&
-                            !context_.file_system.get_move_watcher().may_have_missed_moves() &&
-                            !moved_directories_.has_deferred_error(node);
-  fuse_attr_out reply{.attr = convert_to_fuse_attributes(attributes)};
-  if (!AttributeCache::is_complete(attributes)) {
-    cache.insert_cached_fields(node, reply.attr);
-  }
-  std::tie(reply.attr_valid, reply.attr_valid_nsec) =
-      split_timeout(cache.grant_timeout(node, attributes, is_cacheable ? period_id : 0));
-  co_return request.reply_with_struct(reply);
+  co_return reply_with_attributes(request, attributes);
 }
 
 Task<Status> GetattrHandler::get_file_attributes(Request& request, NodeId node, bool has_handle) {

@@ -19,7 +19,6 @@ MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
       invalidator(nodes, notifier, mount_root, max_node_count),
       kernel_pages(file_system, nodes, notifier),
       kernel_sizes(file_system, nodes, notifier, connection),
-      attribute_cache(file_system, nodes, notifier, kernel_sizes.get_channel()),
       dentry_mover(nodes, mount_root),
       move_follower(file_system, nodes, dentry_mover, invalidator),
       entry_cache(file_system.get_move_watcher(), nodes, mount_root, move_follower),
@@ -39,8 +38,7 @@ void MountContext::attach_to_mount(int device, const MountRoot& root) {
 }
 
 void MountContext::enable_directory_cache() {
-  entry_cache.on_grant = attribute_cache.on_period_start =
-      std::bind_front(&ConnectionState::record_cached_directory, &connection);
+  entry_cache.on_grant = std::bind_front(&ConnectionState::record_cached_directory, &connection);
 }
 
 void MountContext::use_kernel_features(const fuse_init_in& init) {

@@ -2,7 +2,6 @@
 
 // What the handlers of one mount share: the volume, and the model of the kernel's state.
 
-#include "fuse/coherence/attribute_cache.h"
 #include "fuse/coherence/kernel_pages.h"
 #include "fuse/coherence/kernel_sizes.h"
 #include "fuse/handlers/request.h"
@@ -40,7 +39,6 @@ struct MountContext : boost::noncopyable {
   CacheInvalidator invalidator;
   KernelPages kernel_pages;
   KernelSizes kernel_sizes;
-  AttributeCache attribute_cache;
   DentryMover dentry_mover;
   MoveFollower move_follower;
   EntryCache entry_cache;

@@ -35,17 +35,13 @@ fuse_entry_out add_entry(MountContext& context, EntryName entry, const Attribute
   return reply;
 }
 
-void reply_with_entry(MountContext& context, Request& request, fuse_entry_out reply) {
+void reply_with_entry(MountContext& context, Request& request, const fuse_entry_out& reply) {
   const pid_t thread_id = request.get_thread_id();
   if (!S_ISDIR(reply.attr.mode)) {
     context.nodes.get_node(reply.nodeid)
         .link_count_history.record_reply(thread_id, reply.attr.nlink);
-  } else {
-    context.attribute_cache.record_lookup(reply.nodeid);
-    context.attribute_cache.insert_cached_fields(reply.nodeid, reply.attr);
-    if (!context.dentry_mover.is_helper(thread_id)) {
-      context.dentry_mover.record_entry_reply(thread_id, reply.nodeid);
-    }
+  } else if (!context.dentry_mover.is_helper(thread_id)) {
+    context.dentry_mover.record_entry_reply(thread_id, reply.nodeid);
   }
   if (!request.try_reply(get_struct_bytes(reply))) {
     forget_lookups(context, reply.nodeid, 1);
@@ -59,7 +55,8 @@ void reply_with_known_node(MountContext& context, Request& request, NodeId node,
   context.kernel_sizes.record_reply(node, attributes);
   fuse_entry_out reply{.nodeid = node, .attr = convert_to_fuse_attributes(attributes)};
   reply.attr.nlink = context.nodes.get_kernel_link_count(node, attributes.link_count);
-  std::tie(reply.entry_valid, reply.entry_valid_nsec) = split_timeout(entry_timeout);
+  reply.entry_valid = entry_timeout / std::chrono::seconds(1);
+  reply.entry_valid_nsec = (entry_timeout % std::chrono::seconds(1)).count();
   reply_with_entry(context, request, reply);
 }
 
@@ -68,9 +65,6 @@ void forget_lookups(MountContext& context, NodeId node, uint64_t count) {
     const InodeId inode = context.get_inode(node);
     context.nodes.forget_lookups(node, count);
     context.move_follower.record_forget(inode);
-    if (inode.is_directory) {
-      context.attribute_cache.record_forget(node);
-    }
     context.file_system.drop_references(inode, count);
   }
 }

@@ -11,18 +11,12 @@ namespace tandemfs {
 // delivery by link and unlink never has one.
 NodeTable::Reuse select_node_reuse(const Attributes& file, bool is_lookup);
 
-// Returns the seconds and the nanoseconds of a timeout in a reply.
-inline std::pair<uint64_t, uint32_t> split_timeout(Duration timeout) {
-  constexpr Duration kSecond = std::chrono::seconds(1);
-  return {timeout / kSecond, (timeout % kSecond).count()};
-}
-
 // Transfers the filesystem reference that came with `attributes` to a node. Both timeouts of the
 // result are 0.
 fuse_entry_out add_entry(MountContext& context, EntryName entry, const Attributes& attributes);
 fuse_entry_out add_entry(MountContext& context, EntryName entry, const Attributes& attributes,
                          NodeTable::Reuse reuse);
-void reply_with_entry(MountContext& context, Request& request, fuse_entry_out reply);
+void reply_with_entry(MountContext& context, Request& request, const fuse_entry_out& reply);
 // Adds a reference of its own.
 void reply_with_known_node(MountContext& context, Request& request, NodeId node,
                            const Attributes& attributes, Duration entry_timeout = {});

@@ -81,14 +81,10 @@ Task<Status> LookupHandler::look_up_entry(Request& request, const Credentials& c
   if (context_.entry_cache.is_helper(thread_id)) {
     co_return co_await look_up_for_entry_cache(context_, request, entry);
   }
-  CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry,
-                                            context_.attribute_cache.get_end_time(entry.parent)));
+  CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry));
   const NodeId hashed_directory = context_.nodes.find_hashed_directory(entry);
   Result<Attributes> attributes = co_await context_.file_system.lookup(
       caller, context_.get_inode(entry.parent), entry.name, Confirmation::kInherited);
-  if (!attributes || !attributes->id.is_directory) {
-    context_.attribute_cache.record_file_lookup(entry.parent);
-  }
   if (!attributes && context_.rename_guard.has_restarted_create(thread_id)) {
     if (attributes.error().code == ENOENT) {
       attributes = co_await look_up_restarted_create(caller, entry);

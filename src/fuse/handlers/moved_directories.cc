@@ -89,11 +89,6 @@ Task<Status> MovedDirectories::raise_deferred_error(DeferredError error) {
   co_return make_error(error.code);
 }
 
-bool MovedDirectories::has_deferred_error(NodeId directory) const {
-  return std::ranges::any_of(
-      deferred_errors_, [=](const auto& error) { return error.second.directory == directory; });
-}
-
 Task<Status> MovedDirectories::look_up_for_mover(Request& request, EntryName entry) {
   std::optional<KernelStack> stack;
   if (context_.dentry_mover.is_last_lookup()) {
@@ -217,7 +212,6 @@ Task<bool> MovedDirectories::reply_and_defer_error(Request& request, EntryName e
   }
   deferred_error_count.add();
   deferred_errors_[thread_id] = error;
-  context_.attribute_cache.end_period(id);
   reply_with_known_node(context_, request, id, *attributes);
   co_return true;
 }

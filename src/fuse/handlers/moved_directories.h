@@ -15,7 +15,6 @@ class MovedDirectories {
   explicit MovedDirectories(MountContext& context) : context_(context) {}
 
   void erase_deferred_error(pid_t thread_id) { deferred_errors_.erase(thread_id); }
-  bool has_deferred_error(NodeId directory) const;
   Task<Status> look_up_for_mover(Request& request, EntryName entry);
   // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
   // thread's next request (deferred_lookup_error.h).

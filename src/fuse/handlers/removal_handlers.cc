@@ -202,23 +202,6 @@ Task<Status> rename_entry(MountContext& context, Request& request, EntryName sou
   co_return request.reply();
 }
 
-// The barrier knows nothing of a walk that has used a parent's cached attributes. Such a walk gets
-// the time that the barrier gives any other, once for each parent.
-Task<Status> run_behind_barrier(MountContext& context, pid_t thread_id,
-                                WalkBarrier::Parents parents, Task<Status> handler) {
-  for (const NodeId parent : parents) {
-    context.attribute_cache.exclude_directory(parent);
-  }
-  for (const NodeId parent : parents) {
-    const auto end_time =
-        context.attribute_cache.get_end_time(parent) + WalkBarrier::kThreadTimeout;
-    if (const auto now = CoarseClock::now(); end_time > now) {
-      co_await sleep_for(end_time - now);
-    }
-  }
-  co_return co_await context.walk_barrier.run_rename(thread_id, parents, std::move(handler));
-}
-
 HandlerResult start_rename(MountContext& context, Request& request, EntryName source,
                            EntryName target, unsigned flags) {
   const pid_t thread_id = request.get_thread_id();
@@ -233,8 +216,8 @@ HandlerResult start_rename(MountContext& context, Request& request, EntryName so
         return context.nodes.find_hashed_directory(entry) != 0 &&
                has_mount_below(context, thread_id, entry);
       })) {
-    handler =
-        run_behind_barrier(context, thread_id, {source.parent, target.parent}, std::move(handler));
+    handler = context.walk_barrier.run_rename(thread_id, {source.parent, target.parent},
+                                              std::move(handler));
   }
   if (!lookups.has_regular_files) {
     handler = context.move_follower.run_local_change(std::move(handler));

@@ -19,7 +19,7 @@ struct FuseOptions {
   Duration unmount_timeout = std::chrono::seconds(10);
   Duration polling_duration{};           // See EventLoop::set_polling_duration.
   bool serves_rename_ioctl = false;      // See ControlChannel.
-  bool caches_directories = true;        // See EntryCache and AttributeCache.
+  bool caches_directories = true;        // See EntryCache.
   bool answers_creates_early = false;    // See PendingCreates. run_mount sets it.
   bool protects_mount_points = false;    // See protect_mount_point.
   std::vector<std::string> mount_flags;  // "ro" and "noexec".

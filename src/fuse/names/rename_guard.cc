@@ -17,7 +17,7 @@ constexpr Duration kRestartedCreateLifetime = std::chrono::seconds(10);
 // One without the parent's i_rwsem, and one with it.
 constexpr int kMaxCreateLookupCount = 2;
 constexpr int kMaxSnapshotAttemptCount = 1000;
-// For a call that has sent no request yet, from its use of a cache to its first lookup.
+// From the use of a cached entry to the next lookup, if an earlier process had the call's requests.
 constexpr Duration kMaxFirstLookupDelay = std::chrono::seconds(2);
 
 Counter renewed_directory_count("fuse.renewed_directories");
@@ -43,22 +43,16 @@ Task<bool> may_be_target_lookup(pid_t thread_id, const SystemCall& call, std::st
 
 }  // namespace
 
-Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry,
-                                 CoarseClock::time_point cache_end_time) {
-  const bool has_history = histories_.contains(thread_id);
+Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
+  const bool is_known = histories_.contains(thread_id);
   History& history = histories_[thread_id];
   const CoarseClock::time_point now = CoarseClock::now();
   const bool has_request = history.request_time != CoarseClock::time_point();
   const auto request_time = has_request ? history.request_time : now - kMaxFirstLookupDelay;
-  const bool may_have_cached_check =
-      !history.has_permission_check && cache_end_time >= request_time;
-  const bool is_known = has_history || may_have_cached_check;
   history.has_unknown_start = !is_known;
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   const bool is_adjacent = !std::exchange(history.has_permission_check, false);
   history.is_repeated = is_adjacent && entry == history.current.get_entry_name();
-  history.may_have_cached_check =
-      may_have_cached_check || (history.is_repeated && history.may_have_cached_check);
   history.source_time = history.is_repeated ? history.previous_request_time : request_time;
   history.previous_request_time = request_time;
   history.request_time = now;
@@ -279,12 +273,6 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
                                         std::optional<InodeId> inode) {
   if (inode && inode->is_directory) {
     co_await retire_if_stale_ancestor(thread_id, history, *inode);
-    if (may_repeat_file_of_earlier_call(history) &&
-        co_await confirm_repeated_node(thread_id, history.repeated_node) != 0) {
-      histories_[thread_id].repeated_node = 0;
-      const SystemCall call = co_await inspect_system_call(thread_id);
-      CO_TRY(co_await restart_unless_mounted(thread_id, history, call, *inode));
-    }
   }
   if (inode && may_have_cached_source(history)) {
     CO_TRY(co_await check_cached_source(thread_id, history, *inode));
@@ -362,10 +350,6 @@ Task<Status> RenameGuard::check_source_ancestry(pid_t thread_id, const History& 
   if (call.kind != SystemCall::Kind::kRename && (!history.may_restart || is_restart_pending)) {
     co_return {};
   }
-  if (history.may_have_cached_check &&
-      !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
-    co_return {};
-  }
   renewed_directory_count.add();
   restarted_lookup_count.add();
   nodes_.retire_node(history.previous.node);
@@ -384,22 +368,6 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
   const SystemCall call = co_await inspect_system_call(thread_id);
   if ((call.flags & RENAME_EXCHANGE) != 0) {
     co_return {};
-  }
-  if (history.may_have_cached_check) {
-    const bool is_rename = call.kind == SystemCall::Kind::kRename;
-    if ((is_rename && call.source.filename() != history.previous.name) ||
-        !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
-      co_return {};
-    }
-    // The lookup may also be of the source, and `previous` of an earlier call. It must then never
-    // be hidden, nor count as a target when the restarted call repeats it.
-    if (!is_rename || call.source.filename() == history.current.name) {
-      histories_[thread_id].is_rename_target = false;
-      if (!history.may_restart) {
-        co_return {};
-      }
-      co_return co_await restart_unless_mounted(thread_id, history, call, inode);
-    }
   }
   // An unknown call may be an exchange, which fails with ENOENT if its target is hidden.
   Result<bool> is_consistent = make_error(ENOENT);
@@ -430,7 +398,7 @@ Task<Status> RenameGuard::check_unknown_source(pid_t thread_id, const History& h
 
 bool RenameGuard::may_have_cached_source(const History& history) const {
   return entry_cache_.has_revoked_entry(history.source_time) && history.may_restart &&
-         (!history.is_rename_target || history.may_have_cached_check);
+         !history.is_rename_target;
 }
 
 // The restarted call uses no cached entry.
@@ -594,18 +562,10 @@ ReadyOrTask<NodeId> RenameGuard::find_repeated_node(pid_t thread_id, InodeId ino
   // only failed a revalidation, and the fresh lookup would have to move its dentry, or fail with
   // ESTALE.
   if (node == nullptr || node->get_entry_name() != found->second.current.get_entry_name() ||
-      (!node->inode.is_directory && !inode.is_directory) ||
-      may_repeat_file_of_earlier_call(found->second)) {
+      (!node->inode.is_directory && !inode.is_directory)) {
     return 0;
   }
   return confirm_repeated_node(thread_id, id);
-}
-
-// A directory's node would have lost its entry before the parent was cached again.
-bool RenameGuard::may_repeat_file_of_earlier_call(const History& history) const {
-  const KernelNode* const node = nodes_.find_node(history.repeated_node);
-  return history.may_have_cached_check && history.may_restart && node != nullptr &&
-         !node->inode.is_directory;
 }
 
 Task<NodeId> RenameGuard::confirm_repeated_node(pid_t thread_id, NodeId id) {

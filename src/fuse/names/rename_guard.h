@@ -14,11 +14,8 @@
 //   both names still exist, the target is reported, or the call restarted if a type has changed.
 //
 // Each lookup of a path walk follows a permission check, which sends GETATTR. Only a rename's
-// target is looked up directly after another name. The kernel's caches make two exceptions, in
-// which the guard inspects the caller, and restarts a rename that it cannot follow:
-//
-// - A directory with cached attributes gets no GETATTR.
-// - A source with a cached entry gets no lookup. That matters only if it has moved since.
+// target is looked up directly after another name. A source with a cached entry gets no lookup.
+// If it has moved since, the guard inspects the caller, and restarts the rename.
 //
 // The kernel restarts a call after one ESTALE and passes a second to the caller, so this class
 // restarts a call only if no other reply is correct. See journal/fuse-adapter.md.
@@ -45,9 +42,8 @@ class RenameGuard {
       : file_system_(file_system), nodes_(nodes), entry_cache_(entry_cache) {}
 
   // Every lookup calls these in order. `inode` is nullopt if the name is absent. The first two fail
-  // with the error that must replace the reply. The parent's attributes were cached until
-  // `cache_end_time`.
-  Status begin_lookup(pid_t thread_id, EntryName entry, CoarseClock::time_point cache_end_time);
+  // with the error that must replace the reply.
+  Status begin_lookup(pid_t thread_id, EntryName entry);
   ReadyOrTask<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
   // rename(x, x) looks one name up twice. If `inode` or the result of its first lookup is a
   // directory, returns the node of the first, whatever has happened to it since. The call then
@@ -133,8 +129,6 @@ class RenameGuard {
     // the lookup of a rename's source.
     bool has_unknown_start = false;
     bool has_unknown_previous = false;  // The same, but a repetition of `current` keeps it.
-    // The kernel may have checked a permission before `current` without a request.
-    bool may_have_cached_check = false;
     // Of the thread's latest request, and of the one before that.
     CoarseClock::time_point request_time;
     CoarseClock::time_point previous_request_time;
@@ -155,9 +149,6 @@ class RenameGuard {
 
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
   Task<NodeId> confirm_repeated_node(pid_t thread_id, NodeId id);
-  // Whether an earlier call may have found the file `repeated_node`, and a restart can exclude
-  // that.
-  bool may_repeat_file_of_earlier_call(const History& history) const;
   // `source` is the previous lookup, if that is known.
   Task<bool> confirm_moved_source(pid_t thread_id, std::optional<Lookup> source);
   // Returns the error that restarts the call of the thread's current lookup.

@@ -8,6 +8,8 @@ namespace tandemfs {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(100);
+// A thread that gets no processor, or waits in another FUSE mount, must not block the rename.
+constexpr Duration kThreadTimeout = std::chrono::seconds(2);
 // Far more CPU time than a thread needs from a reply to its next use of a dentry. A virtual machine
 // can count the time for which its processor is descheduled.
 constexpr uint64_t kMaxStepTimeNs = 200'000'000;

@@ -24,9 +24,6 @@ class WalkBarrier {
  public:
   using Parents = std::array<NodeId, 2>;
 
-  // A thread that gets no processor, or waits in another FUSE mount, must not block the rename.
-  static constexpr Duration kThreadTimeout = std::chrono::seconds(2);
-
   // Directly precedes the reply to a GETATTR of `directory`.
   ReadyOrTask<> enter_directory(pid_t thread_id, NodeId directory);
   // Follows the reply to a LOOKUP, and the arrival of any request that is not part of the same

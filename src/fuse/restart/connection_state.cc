@@ -423,9 +423,9 @@ ByteSpan ConnectionState::get_message(const RequestRecord& request) const {
 }
 
 std::vector<NodeId> ConnectionState::list_nodes_with_pages() const {
-  std::vector<NodeId> ids = {kRootNodeId};
+  std::vector<NodeId> ids;
   for (const NodeRecord* const node : nodes_.list_records()) {
-    if (node->may_have_pages || node->may_be_cached) {
+    if (node->may_have_pages) {
       ids.push_back(node->id);
     }
   }

@@ -27,7 +27,7 @@ struct NodeRecord {
   // The thread whose CREATE has made this node, until its next GETATTR here has been answered.
   uint32_t opening_thread_id = 0;
   bool may_have_pages = false;
-  bool may_be_cached = false;  // A directory whose entry or attributes have had a timeout.
+  bool may_be_cached = false;  // A directory whose entry has had a timeout.
   bool is_shared = false;      // As in NodeTable.
   // The offsets that the kernel may have chosen for an append; see kernel_size.h.
   SizeBounds append_offsets{0, INT64_MAX};
@@ -126,7 +126,7 @@ class ConnectionState {
   // In the order of their IDs. After recover_state, only an answered exclusive CREATE whose `open`
   // has not ended has a reply_node.
   std::vector<RequestRecord*> list_requests() const;
-  // Also lists the directories that may have cached attributes. Any process may call this one.
+  // Any process may call this one.
   std::vector<NodeId> list_nodes_with_pages() const;
   const NodeRecord* find_node(NodeId node) { return nodes_.find_record(node); }
   SizeBounds get_append_offsets(NodeId node);

@@ -1,7 +1,5 @@
 #include "simulation/workloads/kernel_directory_cache.h"
 
-#include <boost/scope_exit.hpp>
-
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -11,7 +9,6 @@ namespace {
 constexpr Duration kRevocationDelay = std::chrono::milliseconds(3);
 
 Counter entry_hit_count("simulation.cached_entry_hits");
-Counter attribute_hit_count("simulation.cached_attribute_hits");
 
 }  // namespace
 
@@ -56,35 +53,11 @@ Task<Result<Attributes>> KernelDirectoryCache::lookup(InodeId directory, std::st
 }
 
 Task<Result<Attributes>> KernelDirectoryCache::get_attributes(InodeId inode) {
-  std::shared_ptr<Period> period;
-  if (const auto found = periods_.find(inode); found == periods_.end() && inode.is_directory) {
-    periods_[inode] = std::make_shared<Period>();
-    tasks_.spawn(run_period(inode));
-  } else if (found != periods_.end() && get_time() < found->second->expiry) {
-    period = found->second;
-  }
-  if (period && period->attributes) {
-    attribute_hit_count.add();
-    co_return *period->attributes;
-  }
   const Attributes attributes = CO_TRY(co_await file_system_.get_attributes(inode));
   if (has_unlocked_entries_) {
     co_await wait_for_revocation();
   }
-  if (period) {
-    period->attributes = attributes;
-  }
   co_return attributes;
-}
-
-Task<> KernelDirectoryCache::run_period(InodeId directory) {
-  AttributePeriodUser user = [this, directory](AttributePeriod period) -> Task<> {
-    periods_.at(directory)->expiry = period.expiry;
-    BOOST_SCOPE_EXIT_ALL(&) { periods_.at(directory)->expiry = Instant::min(); };
-    co_await sleep_until(period.expiry);
-  };
-  co_await file_system_.run_attribute_period(directory, std::move(user));
-  periods_.erase(directory);
 }
 
 void KernelDirectoryCache::start_revocation(InodeId directory) {

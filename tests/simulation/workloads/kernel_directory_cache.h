@@ -1,8 +1,7 @@
 #pragma once
 
-// A model of a kernel that caches directories, and of the node's part in fuse/names/entry_cache.h
-// and fuse/coherence/attribute_cache.h. It caches whatever the protocol permits, and its entries
-// never expire.
+// A model of a kernel that caches the entries of directories, and of the node's part in
+// fuse/names/entry_cache.h. It caches whatever the protocol permits, and its entries never expire.
 
 #include <map>
 #include <set>
@@ -24,18 +23,12 @@ class KernelDirectoryCache final : DirectoryEntryCache {
   Task<Result<Attributes>> get_attributes(InodeId inode);
 
  private:
-  struct Period {
-    Instant expiry = Instant::min();
-    std::optional<Attributes> attributes;
-  };
-
   void start_revocation(InodeId directory) override;
   Task<> wait_for_revocation() override;
   void handle_lost_locks() override;
 
   Task<> drop_entries();
   void drop_watch(InodeId directory);
-  Task<> run_period(InodeId directory);
 
   FileSystem& file_system_;
   MoveWatcher& watcher_;
@@ -46,7 +39,6 @@ class KernelDirectoryCache final : DirectoryEntryCache {
   std::set<InodeId> revoked_directories_;
   bool has_unlocked_entries_ = false;
   WaitQueue entries_dropped_;
-  std::map<InodeId, std::shared_ptr<Period>> periods_;
   TaskScope tasks_;
 };
 
