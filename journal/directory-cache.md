@@ -1,5 +1,8 @@
 # The kernel caches directories
 
+**Only the entries remain cached.** The attributes were removed for [bug 331](bugs/331-late-attribute-timeout.md), and are in `experiments/attribute_cache`. A delivery now takes the second row
+of the first table in both clock modes. The rest of this entry describes both parts as they were built.
+
 ## Problem
 
 Since [bug 41](bugs/41-cached-entry-wrong-directory.md) every reply had timeout 0. Each component of a path then costs a GETATTR and a LOOKUP, and a
@@ -124,8 +127,6 @@ It now requires that of the same calls when they start afterwards.
 
 ## What remains
 
-- [Bug 331](bugs/331-late-attribute-timeout.md): a timeout that starts late outlasts the lease if the notifier is frozen together with the node.
-- Like the walk barrier, the guard gives a thread that has sent no request 2 s from its use of a cache to its first lookup.
 - A rename of a cached source onto a known directory is not restarted, because that would detach mounts.
 - A helper of a killed process that has its reply must run before the next process has joined, which takes a lease.
 - The helper holds a descriptor of the mount for a fraction of a millisecond, in which `umount` gives EBUSY.

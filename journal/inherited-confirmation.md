@@ -20,7 +20,7 @@ was therefore current at some moment of the call. That is the argument for a pin
 | OPEN, OPENDIR | The inode's GETATTR | `do_open` calls `may_open` before `vfs_open` |
 | The creator's first GETATTR after CREATE | The journal write | The same `may_open`; see [early-create-reply.md](early-create-reply.md) |
 
-The kernel skips that GETATTR only while it has cached attributes, which it gets only under a trusted lease. That lease is then the confirmation.
+The kernel would skip that GETATTR only if it had cached attributes, which no reply permits.
 
 ## What remains
 

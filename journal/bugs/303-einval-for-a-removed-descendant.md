@@ -1,6 +1,6 @@
 # 303: EINVAL instead of ENOENT for a rename into a removed descendant
 
-**Open. Found by** an [independent history check](../checks/history-after-directory-cache.md). It needs the entry cache, so no release has it.
+**Fixed. Found by** an [independent history check](../checks/history-after-directory-cache.md). It needs the entry cache, so no release has it.
 
 A program has a descriptor of `source/child/removed`, which another node removes. Its `renameat` of `source` into that descriptor then gives EINVAL if
 the kernel has cached the entry of `source`. ext4 and an uncached source give ENOENT. The call must fail in either case, and changes nothing.
@@ -11,7 +11,11 @@ which a cached entry omits.
 | Option | State |
 | --- | --- |
 | End the ancestors' timeouts at each removal | Not enough: they are granted again while the descriptor stays open, as in the test |
-| Grant no timeout above a removed directory that the kernel still knows | Not built. A process whose working directory was removed would keep its ancestors uncached |
-| End them during the GETATTR of a directory without links | Not built. A helper could grant one again before the rename uses it |
+| Grant no timeout above a removed directory that the kernel still knows | Not enough for a timeout from before the removal. A process whose working directory was removed would keep its ancestors uncached |
+| End them during the GETATTR of a directory without links | Not enough: a helper could grant one again before the rename uses it |
+| **Both of the last two** | Chosen. The rename's walk checks the permissions of its target's parent, which always sends GETATTR since [331](331-late-attribute-timeout.md). The first such request that finds no link ends all timeouts of the mount, and the directory's ancestors get none until the kernel forgets it. A removed directory that nobody uses costs nothing |
 
-**Test.** `AttributeCacheTest.RenameOfACachedSourceIntoARemovedDescendantGivesEnoent` is expected to fail, and did in 3 of 3 runs.
+The first version ended only the ancestors' timeouts. But a move can put the removed directory below any cached one, so a move of one of its ancestors ends all timeouts too.
+The mark is in the `NodeRecord`, so it survives a restart between the GETATTR and the lookup.
+
+**Tests.** `CachedPathTest.RenameOfACachedSourceIntoARemoved*`. Before the fix, the first failed in 3 of 3 runs.

@@ -1,6 +1,6 @@
 # A late timeout keeps a directory's attributes on a frozen node
 
-Open.
+Fixed: the kernel caches no attributes. `experiments/attribute_cache` restores the cache.
 
 ## Found by
 
@@ -23,16 +23,20 @@ The timeout is relative, and `fuse_do_getattr` converts it to jiffies in the cal
 
 ## Test
 
-`LateTimeoutTest.NodeWithAFrozenNotifierShowsNoOldMode` is an expected failure. It keeps the caller off its CPU with a real-time thread, and passes if it misses the timing.
+`LateTimeoutTest.NodeWithAFrozenNotifierShowsNoOldMode` failed before the fix. It keeps the caller off its CPU with a real-time thread, and passes if it misses the timing.
 `PausedNodeShowsNoOldMode` is the same with a running notifier, and `FrozenNodeTest.DescriptorOfACachedDirectoryHasNoOldMode` without the delay.
 
 ## Options
-
-None was built.
 
 | Option | Verdict |
 | --- | --- |
 | Timeouts only in replies to a helper thread | Narrower, but not certain. The helper can also wait for a CPU with its reply, and a stopped thread completes its system call first. A frozen node cannot react |
 | A larger margin | The delay has no bound |
 | The coordinator waits longer for a node that has cached attributes | The same |
-| No attribute cache | Certain. An owner's delivery takes 19 requests instead of 16, and 28 in a Maildir. `disable = ['directory_cache']` also turns off the entries |
+| A cache only behind a power fence | Certain, because a frozen node is then powered off before its locks move. It would keep 400 lines and three exceptions in `RenameGuard` (301) for a set-up that no local cluster exercises |
+| **No attribute cache** | Chosen, and certain. An owner's delivery takes 19 requests instead of 16, and 28 in a Maildir. `disable = ['directory_cache']` also turns off the entries |
+
+## Why entries have no such hole
+
+An entry's timeout can start late too. But the kernel uses an entry only after the parent's permission check, which now always reaches the node. A node that has lost its locks
+holds that reply until the helper's call has returned and the timeout has been ended. A walk whose check was answered earlier overlaps the change.

@@ -12,8 +12,6 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | Bug | Entry |
 | --- | --- |
 | 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
-| 303 | [EINVAL instead of ENOENT for a rename into a removed descendant](303-einval-for-a-removed-descendant.md) |
-| 331 | [A late timeout keeps a directory's attributes on a frozen node](331-late-attribute-timeout.md) |
 
 ## Fixed, refused or settled as a limit
 
@@ -249,9 +247,11 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 300 | [A listing missed a rename that had returned](300-rewound-listing-is-stale.md) |
 | 301 | [A rename gave ENOENT for a source that existed](301-rename-hides-its-source.md) |
 | 302 | [A rename of a directory gave ESTALE](302-second-restart-gives-estale.md) |
+| 303 | [EINVAL instead of ENOENT for a rename into a removed descendant](303-einval-for-a-removed-descendant.md) |
 | 310 | [An import gave a file the content of one on another filesystem](310-import-links-across-filesystems.md) |
 | 311 | [The repair of a journal's header lost returned writes](311-repair-skips-blocks.md) |
 | 330 | [A frozen node kept a directory's old ACL](330-frozen-node-keeps-acl.md) |
+| 331 | [A late timeout keeps a directory's attributes on a frozen node](331-late-attribute-timeout.md) |
 | 332 | [Inodes that were created during an eviction counted as pinned](332-new-inodes-counted-as-pinned.md) |
 
 ## Leads

@@ -11,7 +11,6 @@
 #include "cluster/cached_paths.h"
 #include "cluster/cpu_occupation.h"
 #include "cluster/kernel_directory_lock.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -423,16 +422,45 @@ TEST_F(CachedPathTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOn
   EXPECT_EQ(move.get(), 0);
 }
 
-// The source has no lookup, which would have found that the ancestry is outdated.
+// Bug 303. A cached source has no lookup, which would have found that the ancestry is outdated.
 TEST_F(CachedPathTest, RenameOfACachedSourceIntoARemovedDescendantGivesEnoent) {
   create_directories(local / "source/child/removed");
   const FileDescriptor from = open_file(local, O_PATH);
   const FileDescriptor removed = open_file(local / "source/child/removed", O_PATH);
   std::filesystem::remove(remote / "source/child/removed");
   cache_directory(local / "source");
-  const int error = get_errno(renameat(from.get(), "source", removed.get(), "target"));
-  ASSERT_TRUE(error == ENOENT || error == EINVAL) << error;
-  EXPECT_INTERMITTENT_BUG(303, error == ENOENT);
+  EXPECT_EQ(get_errno(renameat(from.get(), "source", removed.get(), "target")), ENOENT);
+}
+
+TEST_F(CachedPathTest, RenameOfACachedSourceIntoARemovedDirectoryThatMovedBelowItGivesEnoent) {
+  local = get_mount(0);
+  remote = get_mount(1);
+  for (const Path& mount : {local, remote}) {
+    create_directories(local / "child/removed");
+    create_directories(local / "source");
+    const FileDescriptor from = open_file(local, O_PATH);
+    const FileDescriptor removed = open_file(local / "child/removed", O_PATH);
+    std::filesystem::remove(remote / "child/removed");
+    EXPECT_EQ(get_status(removed).st_nlink, 0);
+    cache_directory(local / "source");
+    ASSERT_EQ(try_rename(mount / "child", mount / "source/child"), 0);
+    EXPECT_EQ(get_errno(renameat(from.get(), "source", removed.get(), "target")), ENOENT);
+    std::filesystem::remove_all(local / "source");
+  }
+}
+
+TEST_F(CachedPathTest, AncestorOfARemovedDirectoryIsCachedAgainAfterItsLastUse) {
+  create_directories(local / "ancestor/removed");
+  {
+    const FileDescriptor removed = open_file(local / "ancestor/removed", O_PATH);
+    std::filesystem::remove(remote / "ancestor/removed");
+    cache_directory(local / "ancestor");
+    EXPECT_EQ(get_status(removed).st_nlink, 0);
+    for (int count = 0; count < 100; ++count) {
+      ASSERT_FALSE(is_cached(local / "ancestor"));
+    }
+  }
+  cache_directory(local / "ancestor");
 }
 
 }  // namespace

@@ -81,8 +81,13 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
   CO_TRY(co_await moved_directories_.check_directory_node(thread_id, node));
   const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
       thread_id, kernel_node.inode, context_.get_device_number()));
+  const bool is_removed = attributes.link_count == 0;
+  if (is_removed) {
+    context_.connection.record_removed_directory(node);
+    context_.entry_cache.record_removed_directory(node);
+  }
   // The kernel uses a cached entry only after this reply.
-  if (context_.entry_cache.has_unlocked_entries() && !is_own_thread(thread_id)) {
+  if ((is_removed || context_.entry_cache.has_unlocked_entries()) && !is_own_thread(thread_id)) {
     co_await context_.entry_cache.wait_for_revocation();
   }
   CO_TRY(

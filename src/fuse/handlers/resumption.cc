@@ -259,6 +259,9 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
       node.kernel_size = {0, INT64_MAX};
     } else if (node.inode.is_directory) {
       context.move_follower.watch_node(node, /*is_restored=*/true);
+      if (record->is_removed) {
+        context.entry_cache.record_removed_directory(node.id);
+      }
       if (record->may_be_cached) {
         context.entry_cache.restore_grant(node);
       }

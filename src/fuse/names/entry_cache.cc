@@ -3,6 +3,7 @@
 #include <linux/openat2.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "base/counter.h"
@@ -86,7 +87,12 @@ uint32_t EntryCache::get_min_lookup_count(NodeId id, TimePoint now) const {
 bool EntryCache::is_cacheable(const KernelNode& node) const {
   return node.parent != 0 && node.is_hashed() && !node.is_retired && !node.is_changing_name &&
          nodes_.find_node(node.parent) != nullptr &&
-         nodes_.find_primary_node(node.inode) == node.id;
+         nodes_.find_primary_node(node.inode) == node.id && !has_removed_descendant(node.id);
+}
+
+bool EntryCache::has_removed_descendant(NodeId id) const {
+  return std::ranges::any_of(removed_directories_,
+                             [&](NodeId removed_id) { return nodes_.is_ancestor(id, removed_id); });
 }
 
 bool EntryCache::may_grant_timeouts() const {
@@ -103,6 +109,7 @@ void EntryCache::start_helper(TimePoint now) {
          revoked_grants_.front()->end_time.load() < now - kGrantRetention) {
     revoked_grants_.pop_front();
   }
+  erase_forgotten_directories();
   const auto helper = std::make_shared<Helper>();
   // The directories of one path, or of one rename, then also expire together.
   for (const auto& [id, count] : lookup_counts_) {
@@ -189,6 +196,29 @@ void EntryCache::restore_grant(const KernelNode& node) {
   has_unlocked_entries_ = true;
 }
 
+void EntryCache::record_removed_directory(NodeId id) {
+  if (!removed_directories_.insert(id).second) {
+    return;
+  }
+  // A sweep at each power of 2 takes constant time for each insertion.
+  if (std::has_single_bit(removed_directories_.size())) {
+    erase_forgotten_directories();
+  }
+  // A move in progress can give it any ancestors.
+  end_all_timeouts();
+}
+
+void EntryCache::end_all_timeouts() {
+  for (const auto& [id, grant] : grants_) {
+    end_timeout(grant);
+  }
+}
+
+void EntryCache::erase_forgotten_directories() {
+  boost::unordered::erase_if(removed_directories_,
+                             [&](NodeId id) { return nodes_.find_node(id) == nullptr; });
+}
+
 void EntryCache::start_revocation(InodeId directory) {
   if (helper_) {
     helper_->is_cancelled = true;
@@ -201,6 +231,10 @@ void EntryCache::start_revocation(InodeId directory) {
     }
     // A call whose parent is the directory itself waits for its move in GETATTR.
     if (nodes_.get_node(id).child_count == 0) {
+      continue;
+    }
+    if (has_removed_descendant(id)) {
+      end_all_timeouts();
       continue;
     }
     const TimePoint now = CoarseClock::now();

@@ -7,9 +7,10 @@
 //   helper thread is given one, and reports when its call has returned. Other replies have timeout
 //   0, which can only shorten it.
 // - A timeout ends before the directory's inode lock leaves MoveWatcher, and so before any rename
-// or
-//   removal. Those of its ancestors and descendants end too, because the kernel compares their
+//   or removal. Those of its ancestors and descendants end too, because the kernel compares their
 //   dentries for a rename. None is granted until this mount has followed every move.
+// - The dentry of a removed directory keeps its ancestors. They get no timeout from its next
+//   permission check until the kernel forgets it, so RenameGuard sees their lookups.
 // - open_by_handle_at ends a timeout, with no kernel lock and no cluster lock (fuse_get_dentry). If
 //   that call is impossible, the node waits for the expiry.
 // - No timeout depends on the lease. The kernel checks the parent's permissions before it uses an
@@ -20,6 +21,7 @@
 #include <atomic>
 #include <boost/noncopyable.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "fuse/names/move_follower.h"
@@ -55,6 +57,9 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
 
   // Declares that the node's previous process may have given `node` a timeout.
   void restore_grant(const KernelNode& node);
+  // Ends the timeouts of the ancestors of the removed directory `id`, and grants them no other
+  // while that node exists. Must be followed by wait_for_revocation.
+  void record_removed_directory(NodeId id);
   // While this is true, no caller may get a directory's attributes.
   bool has_unlocked_entries() const { return has_unlocked_entries_; }
   Task<> wait_for_revocation() override;
@@ -88,14 +93,17 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
 
   uint32_t get_min_lookup_count(NodeId id, TimePoint now) const;
   bool is_cacheable(const KernelNode& node) const;
+  bool has_removed_descendant(NodeId id) const;
   bool may_grant_timeouts() const;
   void start_helper(TimePoint now);
   // Appends the calls that lead to `id`, unless `calls` has them. Returns false if it is full.
   bool plan_calls(NodeId id, TimePoint now, size_t depth, Grants& calls) const;
   static void run_helper(const MountRoot& root, Helper& helper);
 
+  void erase_forgotten_directories();
   void record_revoked_grant(const std::shared_ptr<Grant>& grant);
   void end_timeout(const std::shared_ptr<Grant>& grant);
+  void end_all_timeouts();
   Task<> end_pending_timeouts();
   Task<> end_timeouts(Grants grants);
 
@@ -108,6 +116,7 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
   TimePoint count_end_time_;
   TimePoint next_helper_time_;
   std::shared_ptr<Helper> helper_;
+  boost::unordered_flat_set<NodeId> removed_directories_;
 
   boost::unordered_flat_map<NodeId, std::shared_ptr<Grant>> grants_;  // The latest of each node.
   std::deque<std::shared_ptr<Grant>> revoked_grants_;

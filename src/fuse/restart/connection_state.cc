@@ -384,6 +384,12 @@ void ConnectionState::record_cached_directory(NodeId node) {
   }
 }
 
+void ConnectionState::record_removed_directory(NodeId node) {
+  if (NodeRecord* const record = nodes_.find_record(node)) {
+    record->is_removed = true;
+  }
+}
+
 void ConnectionState::record_append_offsets(NodeId node, SizeBounds offsets) {
   if (NodeRecord* const record = nodes_.find_record(node)) {
     record->append_offsets = offsets;

@@ -28,6 +28,7 @@ struct NodeRecord {
   uint32_t opening_thread_id = 0;
   bool may_have_pages = false;
   bool may_be_cached = false;  // A directory whose entry has had a timeout.
+  bool is_removed = false;     // A directory whose GETATTR has found no link.
   bool is_shared = false;      // As in NodeTable.
   // The offsets that the kernel may have chosen for an append; see kernel_size.h.
   SizeBounds append_offsets{0, INT64_MAX};
@@ -116,6 +117,7 @@ class ConnectionState {
   // Follows the creation of `node`, and each change of its name or inode.
   void record_name(const KernelNode& node);
   void record_cached_directory(NodeId node);
+  void record_removed_directory(NodeId node);
   void record_append_offsets(NodeId node, SizeBounds offsets);
   void record_journal_outcome(const SlotOutcome& outcome);
 
