@@ -1,23 +1,38 @@
 #pragma once
 
-#include <pthread.h>
+#include <atomic>
+#include <cstdint>
 
 namespace tandemfs {
 
-// A mutex that spins briefly before it sleeps. Every write takes several that are held for well
-// under a microsecond, and a sleep would stall all connections of an event loop for far longer.
+// A mutex that spins before it sleeps. Every write takes several that are held for a few
+// microseconds, and a sleep would stall all connections of an event loop for far longer.
+//
+// The adaptive mutex of glibc spins for about 1 us, and ThreadSanitizer lets a thread hold only 64.
 class AdaptiveMutex {
  public:
-  AdaptiveMutex() = default;
-  AdaptiveMutex(const AdaptiveMutex&) = delete;
-  AdaptiveMutex& operator=(const AdaptiveMutex&) = delete;
-  ~AdaptiveMutex() { pthread_mutex_destroy(&mutex_); }
-
-  void lock() { pthread_mutex_lock(&mutex_); }
-  void unlock() { pthread_mutex_unlock(&mutex_); }
+  void lock() {
+    if (!try_lock()) {
+      wait_for_lock();
+    }
+  }
+  void unlock() {
+    if (state_.exchange(kUnlocked, std::memory_order_release) == kAwaited) {
+      wake_waiter();
+    }
+  }
 
  private:
-  pthread_mutex_t mutex_ = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
+  enum State : uint32_t { kUnlocked, kLocked, kAwaited };
+
+  bool try_lock() {
+    State expected = kUnlocked;
+    return state_.compare_exchange_strong(expected, kLocked, std::memory_order_acquire);
+  }
+  void wait_for_lock();
+  void wake_waiter();
+
+  std::atomic<State> state_ = kUnlocked;
 };
 
 }  // namespace tandemfs

@@ -1,15 +1,11 @@
 #include "block/storage/block_cache.h"
 
-#include <fmt/format.h>
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <set>
 #include <thread>
 
 #include "base/counter.h"
-#include "base/file_descriptor.h"
 
 namespace tandemfs {
 namespace {
@@ -19,8 +15,10 @@ Counter released_block_counter("block.storage.released_dirty_blocks");
 Counter image_write_counter("block.storage.image_writes");
 Counter image_byte_counter("block.storage.image_written_bytes");
 
-// A batch may lock all of them, and ThreadSanitizer supports 64 locks for a thread.
-constexpr size_t kShardCount = 60;
+// Smaller shards would fill unevenly, and one full shard stops all writes to it.
+constexpr size_t kShardPageCount = 128;
+constexpr size_t kMinShardCount = 60;
+constexpr size_t kMaxShardCount = 2048;
 // A CachePage, and its entries in the hash table and the write-back queue.
 constexpr uint64_t kIndexBytesPerPage = 96;
 constexpr size_t kBatchBlockCount = 256;
@@ -51,10 +49,6 @@ BlockPart get_block_part(uint64_t offset, uint64_t length, uint64_t done) {
           .length = std::min(length - done, kBlockBytes - offset_in_block)};
 }
 
-size_t get_shard_index(uint64_t block_offset) {
-  return ((block_offset / kBlockBytes * 0x9e3779b97f4a7c15) >> 32) * kShardCount >> 32;
-}
-
 // A part of a batch, which gets `prefix` and then zeros.
 struct BatchPart : BlockPart {
   ByteSpan prefix;
@@ -70,8 +64,7 @@ BatchParts split_batch(const WriteBatch& batch) {
     batch.visit_ranges(segment, [&](uint64_t offset, uint64_t length, ByteSpan rest) {
       for (uint64_t done = 0; done < length; done += parts.back().length) {
         const BlockPart part = get_block_part(offset, length, done);
-        parts.push_back({part, rest.first(std::min(part.length, rest.size())),
-                         get_shard_index(part.block_offset)});
+        parts.push_back({part, rest.first(std::min(part.length, rest.size()))});
         rest = rest.subspan(parts.back().prefix.size());
       }
     });
@@ -119,51 +112,51 @@ void append_write(std::vector<RangeWrite>& writes, uint64_t offset, ByteSpan dat
 }  // namespace
 
 Result<std::unique_ptr<BlockCache>> BlockCache::create(File& image, uint64_t capacity_bytes) {
-  const uint64_t page_count =
-      round_down(capacity_bytes / (kBlockBytes + kIndexBytesPerPage), kShardCount);
-  void* const memory = mmap(nullptr, page_count * kBlockBytes, PROT_READ | PROT_WRITE,
-                            MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) {
-    const int code = errno;
-    return make_system_error(code,
-                             fmt::format("cannot allocate a cache of {} bytes", capacity_bytes));
-  }
-  // Nearly every access is to a block that was not used recently, and so would miss the TLB.
-  madvise(memory, page_count * kBlockBytes, MADV_HUGEPAGE);
-  return std::unique_ptr<BlockCache>(
-      new BlockCache(image, {static_cast<AlignedBlock*>(memory), page_count}));
+  const uint64_t page_count = capacity_bytes / (kBlockBytes + kIndexBytesPerPage);
+  const size_t shard_count =
+      std::clamp(page_count / kShardPageCount, kMinShardCount, kMaxShardCount);
+  return std::unique_ptr<BlockCache>(new BlockCache(
+      image, TRY(BlockArena::create(round_down(page_count, shard_count))), shard_count));
 }
 
-BlockCache::BlockCache(File& image, std::span<AlignedBlock> memory)
-    : image_(image), memory_(memory) {
-  const size_t page_count = memory.size() / kShardCount;
-  for (size_t index = 0; index < kShardCount; ++index) {
-    shards_.push_back(std::make_unique<Shard>(memory.subspan(index * page_count, page_count)));
+BlockCache::BlockCache(File& image, std::unique_ptr<BlockArena> arena, size_t shard_count)
+    : image_(image), arena_(std::move(arena)), queue_flags_(shard_count) {
+  for (std::atomic<bool>& flag : queue_flags_) {
+    shards_.push_back(
+        std::make_unique<Shard>(*arena_, arena_->get_block_count() / shard_count, flag));
   }
 }
 
-BlockCache::~BlockCache() { munmap(memory_.data(), memory_.size_bytes()); }
-
-// Locks the shards that `mask` has a bit for.
+// Locks the shards of a batch.
 class BlockCache::ShardLocks {
  public:
-  ShardLocks(BlockCache& cache, uint64_t mask) : cache_(cache), mask_(mask) {
-    for (; mask != 0; mask &= mask - 1) {
-      cache_.shards_[std::countr_zero(mask)]->mutex.lock();
+  ShardLocks(BlockCache& cache, const BatchParts& parts) : cache_(cache) {
+    for (const BatchPart& part : parts) {
+      indexes_.push_back(part.shard_index);
+      __builtin_prefetch(&cache_.shards_[part.shard_index]->mutex, /*rw=*/1);
+    }
+    std::ranges::sort(indexes_);
+    indexes_.erase(std::ranges::unique(indexes_).begin(), indexes_.end());
+    for (const size_t index : indexes_) {
+      cache_.shards_[index]->mutex.lock();
     }
   }
   ShardLocks(const ShardLocks&) = delete;
   ShardLocks& operator=(const ShardLocks&) = delete;
   ~ShardLocks() {
-    for (; mask_ != 0; mask_ &= mask_ - 1) {
-      cache_.shards_[std::countr_zero(mask_)]->mutex.unlock();
+    for (const size_t index : indexes_) {
+      cache_.shards_[index]->mutex.unlock();
     }
   }
 
  private:
   BlockCache& cache_;
-  uint64_t mask_;
+  boost::container::small_vector<size_t, BatchParts::static_capacity> indexes_;
 };
+
+size_t BlockCache::get_shard_index(uint64_t block_offset) const {
+  return ((block_offset / kBlockBytes * 0x9e3779b97f4a7c15) >> 32) * shards_.size() >> 32;
+}
 
 BlockCache::Shard& BlockCache::get_shard(uint64_t block_offset) {
   return *shards_[get_shard_index(block_offset)];
@@ -263,11 +256,10 @@ size_t BlockCache::write_some(uint64_t offset, ByteSpan data, LogWriter* log) {
 
 Result<bool> BlockCache::try_write_batch(const WriteBatch& batch, LogWriter* log) {
   BatchParts parts = split_batch(batch);
-  uint64_t shard_mask = 0;
-  for (const BatchPart& part : parts) {
-    shard_mask |= uint64_t{1} << part.shard_index;
+  for (BatchPart& part : parts) {
+    part.shard_index = get_shard_index(part.block_offset);
   }
-  const ShardLocks locks(*this, shard_mask);
+  const ShardLocks locks(*this, parts);
   const auto missing = std::ranges::find_if(parts, [&](BatchPart& part) {
     Shard& shard = *shards_[part.shard_index];
     part.page = get_writable_page(shard, part.block_offset);
@@ -347,6 +339,9 @@ Result<size_t> BlockCache::write_through_some(uint64_t offset, ByteSpan data) {
 
 void BlockCache::queue_page(Shard& shard, CachePage& page) {
   if (!std::exchange(page.is_queued, true)) {
+    if (shard.queued_offsets.empty()) {
+      shard.has_queued_offsets = true;
+    }
     shard.queued_offsets.push_back(page.offset);
     queued_count_.fetch_add(1, std::memory_order_relaxed);
   }
@@ -355,8 +350,13 @@ void BlockCache::queue_page(Shard& shard, CachePage& page) {
 std::vector<uint64_t> BlockCache::take_queued_offsets() {
   is_exhausted_ = false;
   std::vector<uint64_t> offsets;
-  for (const auto& shard : shards_) {
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    if (!queue_flags_[index]) {
+      continue;
+    }
+    Shard* const shard = shards_[index].get();
     const std::lock_guard lock(shard->mutex);
+    shard->has_queued_offsets = false;
     // Released blocks would distort the pace of a sweep.
     std::ranges::copy_if(shard->queued_offsets, std::back_inserter(offsets),
                          [&](uint64_t offset) { return shard->find_page(offset) != nullptr; });
@@ -369,7 +369,7 @@ std::vector<uint64_t> BlockCache::take_queued_offsets() {
 }
 
 double BlockCache::get_queued_fraction() const {
-  return is_exhausted_ ? 1 : double(queued_count_) / double(memory_.size());
+  return is_exhausted_ ? 1 : double(queued_count_) / double(arena_->get_block_count());
 }
 
 Status BlockCache::write_back(std::span<const uint64_t> block_offsets,

@@ -7,7 +7,8 @@
 // - A valid sector has its latest content in the cache, and any other sector on the disk.
 // - A block's shard is locked for each copy from or to it, together with the append to the log. So
 //   readers see it whole, and the log and the cache agree on the order of its writes.
-// - Only a batch locks several shards, in ascending order.
+// - Only a batch locks several shards, in ascending order. It waits while it holds some, so there
+//   are enough shards that waits are rare and form no convoy (journal/cache-lock-convoy.md).
 // - No lock is held during disk I/O. A read pins its offsets, so that whatever is written meanwhile
 //   is still cached when it merges. At most one write of a block is in flight, from a copy.
 
@@ -24,9 +25,6 @@ class BlockCache {
  public:
   // `capacity_bytes` includes the index. Memory is committed when it is first used.
   static Result<std::unique_ptr<BlockCache>> create(File& image, uint64_t capacity_bytes);
-  BlockCache(const BlockCache&) = delete;
-  BlockCache& operator=(const BlockCache&) = delete;
-  ~BlockCache();
 
   // Returns false if the caller must use `read`.
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
@@ -64,17 +62,20 @@ class BlockCache {
   void invalidate_range(uint64_t offset, uint64_t length);
 
  private:
-  struct Shard : CacheShard {
-    using CacheShard::CacheShard;
+  struct alignas(64) Shard : CacheShard {
+    Shard(BlockArena& arena, size_t capacity, std::atomic<bool>& has_queued_offsets)
+        : CacheShard(arena, capacity), has_queued_offsets(has_queued_offsets) {}
 
     AdaptiveMutex mutex;  // Guards the shard.
+    std::atomic<bool>& has_queued_offsets;
     std::vector<uint64_t> queued_offsets;
   };
 
-  BlockCache(File& image, std::span<AlignedBlock> memory);
+  BlockCache(File& image, std::unique_ptr<BlockArena> arena, size_t shard_count);
 
   class ShardLocks;
 
+  size_t get_shard_index(uint64_t block_offset) const;
   Shard& get_shard(uint64_t block_offset);
   // Calls `visit(shard, part)` for each part of a range within one block, with the shard locked,
   // until it returns false. Returns the length of the parts that it accepted.
@@ -88,7 +89,9 @@ class BlockCache {
                       std::vector<uint64_t>* failed_offsets);
 
   File& image_;
-  const std::span<AlignedBlock> memory_;
+  const std::unique_ptr<BlockArena> arena_;
+  // One for each shard. They are contiguous, because each commit without a log reads them all.
+  std::vector<std::atomic<bool>> queue_flags_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<uint64_t> queued_count_ = 0;
   std::atomic<bool> is_exhausted_ = false;

@@ -13,8 +13,8 @@ CachePage* CacheShard::find_or_add_page(uint64_t offset) {
   if (CachePage* const page = find_page(offset)) {
     return page;
   }
-  if (free_pages_.empty() && pages_.size() < memory_.size()) {
-    free_pages_.push_back(&pages_.emplace_back(CachePage{.data = &memory_[pages_.size()]}));
+  if (free_pages_.empty() && pages_.size() < capacity_) {
+    free_pages_.push_back(&pages_.emplace_back(CachePage{.data = &arena_.allocate_block()}));
   }
   // New pages keep a third of the clean ones, so that they stay long enough to be reused.
   const bool evicts_reused = reused_pages_.size() > 2 * new_pages_.size();

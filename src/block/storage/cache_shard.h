@@ -6,7 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
-#include "block/storage/file.h"
+#include "block/storage/block_arena.h"
 
 namespace tandemfs {
 
@@ -25,7 +25,7 @@ struct CachePage : boost::intrusive::list_base_hook<> {
 // Not thread-safe.
 class CacheShard {
  public:
-  explicit CacheShard(std::span<AlignedBlock> memory) : memory_(memory) {}
+  CacheShard(BlockArena& arena, size_t capacity) : arena_(arena), capacity_(capacity) {}
 
   CachePage* find_page(uint64_t offset);
   // Adds an empty page if there is none. Returns null if no page can be evicted for it.
@@ -35,7 +35,7 @@ class CacheShard {
   void remove_page(CachePage& page);
   // Keeps the page from being evicted until the next touch_page.
   void unlink_page(CachePage& page);
-  size_t get_capacity() const { return memory_.size(); }
+  size_t get_capacity() const { return capacity_; }
 
   // The page of a pinned offset, present or future, is not evicted.
   void pin_offset(uint64_t offset) { ++pin_counts_[offset]; }
@@ -50,8 +50,9 @@ class CacheShard {
   PageList& get_clean_list(bool is_reused) { return is_reused ? reused_pages_ : new_pages_; }
   bool evict_page(PageList& list);
 
-  const std::span<AlignedBlock> memory_;
-  std::deque<CachePage> pages_;  // Grows to one for each block of memory_.
+  BlockArena& arena_;
+  const size_t capacity_;
+  std::deque<CachePage> pages_;  // Grows to capacity_.
   std::vector<CachePage*> free_pages_;
   boost::unordered_flat_map<uint64_t, CachePage*> pages_by_offset_;
   boost::unordered_flat_map<uint64_t, uint32_t> pin_counts_;
