@@ -1,0 +1,57 @@
+# Where the time goes
+
+## Problem
+
+The main job ran at 25,000 deliveries a second with 27% of the CPU time idle. CPU profiles cannot explain idle time, and three guesses stood side by side: the disk,
+lock handoffs, and cache misses in a large directory. `bench/targets time-profile` now splits a delivery's latency into measured terms; [the manual](../docs/benchmark.md#where-the-time-goes) defines them.
+
+## The limit
+
+One virtual machine with 32 AMD EPYC vCPUs and Linux 6.18, 64 nodes of 8 mounts with one thread each, a 1 ms flush. The job is 500 deliveries on each mount, 256,000 in all, into 2 million entries.
+
+| Resource | How it is counted | Deliveries/s | The job, s |
+| --- | --- | --- | --- |
+| Flushes | Each of 512 threads waits for three of 1 ms | 171,000 | 1.5 |
+| The disk's bandwidth | 16.5 kB for a delivery, at the 1.4 to 2 GB/s of direct writes | 85,000 to 120,000 | 2.1 to 3.0 |
+| **CPU time without a filesystem** | A skeleton with these processes, real FUSE and TCP, and no TLS, disk or work took 508 to 523 µs for 14 requests and 10 sends, and 192 µs for 8 and 6. A delivery here has 16 and 8 | about 60,000 | **4.3** |
+| CPU time as built | 32 CPUs at 860 µs | 37,000 | 6.9 |
+
+The skeleton's 60,000 was measured with only one of the two [set-up](benchmark-set-up.md) measures at a time, so it is an estimate, and with both and half the requests it made 136,000.
+
+## The first table
+
+Commit f902b12, bound, one run each. All deliveries were verified, and steal time was at most 1%.
+
+| | 2 million entries | 50,000 entries | 50,000, host names | 50,000, servers on 4 CPUs |
+| --- | --- | --- | --- | --- |
+| Deliveries/s | 24,837 | 26,809 | 35,083 | 20,327 |
+| The job, s, against 4.3 | **10.33** | 9.57 | 7.31 | 10.10 for 400 |
+| Half; 90%; all of the nodes had finished, s | 10.05; 10.19; 10.33 | 9.24; 9.47; 9.57 | 7.07; 7.22; 7.31 | 9.77; 10.00; 10.10 |
+| p50 and p99, ms: delivery | 18.9; 38.9 | 17.2; 36.4 | 13.3; 24.6 | 23.0; 55.3 |
+| create | 6.5; 18.2 | 5.9; 16.9 | 4.4; 10.5 | 7.6; 26.4 |
+| write | 4.4; 11.5 | 4.0; 11.5 | 3.3; 9.1 | 5.6; 18.9 |
+| fsync | 0.26; 1.3 | 0.24; 1.3 | 0.24; 1.3 | 0.18; 0.9 |
+| close | 0.18; 1.1 | 0.17; 1.0 | 0.18; 0.9 | 0.11; 0.7 |
+| rename | 6.5; 20.5 | 5.8; 19.2 | 4.6; 12.0 | 7.5; 30.0 |
+| **Mean latency, ms** | **19.57** | **17.84** | **13.76** | **24.18** |
+| Computing: generator; node | 0.19; 0.47 | 0.17; 0.43 | 0.15; 0.30 | 0.17; 0.43 |
+| The generator waits for a CPU | 0.77 | 0.71 | 0.67 | 0.47 |
+| A request waits for its node (the remainder) | 2.51 | 2.46 | 2.82 | 1.26 |
+| Cluster locks; of that, revocations | 3.10; 0.80 | 2.47; 0.69 | 0.23; 0.07 | 3.88; 1.29 |
+| Three journal writes | 12.47 | 11.55 | 9.56 | 17.88 |
+| of that, in the block server, with 3.0 of flushes | 9.91 | 9.11 | 7.51 | 15.00 |
+| of that, in sockets and run queues | 2.43 | 2.35 | 2.57 | 2.75 |
+| The kernel's locks, page reads, pings | 0.00 | 0.00 | 0.00 | 0.00 |
+| Other waits | 0.05 | 0.04 | 0.02 | 0.08 |
+| Held packets, which are within the waits above | 0.35 | 0.32 | 0.22 | 0.17 |
+| Busy and runnable, %: a node | 18; 34 | 18; 33 | 17; 32 | 13; 13 |
+| each of 8 block loops | 32; 19 | 32; 17 | 34; 10 | 18; 44 |
+| the commit thread | 26; 8 | 28; 7 | 31; 4 | 27; 17 |
+| the three lock servers, busy | 69, 51, 64 | 63, 46, 56 | 21, 14, 18 | 48, 35, 45 |
+| CPUs idle, % | 27 | 29 | 33 | 50 |
+
+- **Half of a delivery is spent inside the block server.** A durable write takes 3.3 ms there, although the flush is 1 ms, a commit to the disk takes 0.75 ms and no thread is a third busy. That is the idle time.
+- **Locks are second,** and the busiest lock server would saturate at 36,000 a second.
+- **There is no long tail:** 1.4% of the time. The first nodes to finish, 1 s early, are among the 16 that share a CPU with one other node and not two. They waited 1.4 ms for their node, and the last ones 2.7.
+- **Wrong guesses.** The large directory's cache misses cost nothing that the table can show: the lock servers hold all its buckets, and it is only 7% slower than the small one. The kernel's locks cost nothing
+  with one thread for each mount. With two, the rate is the same (27,796), and the second thread only waits. An even 72 nodes on the 24 CPUs made 26,980.
