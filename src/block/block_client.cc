@@ -53,6 +53,10 @@ class NbdClient final : public BlockClient {
     return execute(nbd::kRead, 0, offset, length);
   }
 
+  Task<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) override {
+    return execute(nbd::kRead, nbd::kRequestUncached, offset, length);
+  }
+
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override {
     CO_TRY(co_await execute(nbd::kWrite, get_request_flags(durability), offset, data.size(), data));
     co_return Status();

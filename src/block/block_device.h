@@ -17,6 +17,11 @@ enum class Durability : uint8_t {
   kStreamed,
 };
 
+struct DiskRange {
+  uint64_t address = 0;
+  uint64_t length = 0;
+};
+
 // The state of BlockDevice::post_write, which its owner can reuse once it has completed. Its
 // destruction cancels the completion, and may or may not cancel the write.
 class PostedWrite {
@@ -62,6 +67,15 @@ class BlockDevice {
 
   virtual uint64_t get_size() const = 0;
   virtual Task<Result<Bytes>> read(uint64_t offset, uint64_t length) = 0;
+  // Takes from a cache only the blocks that have yet to be written to the disk, and caches nothing.
+  // A block that is written meanwhile may be torn.
+  virtual Task<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) {
+    return read(offset, length);
+  }
+  // Returns ascending, disjoint parts of a range, outside which it reads as zeros.
+  virtual Task<Result<std::vector<DiskRange>>> list_data_ranges(DiskRange range) {
+    co_return std::vector{range};
+  }
   virtual Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) = 0;
   // A kDurable write whose result is not needed before `due_time`. It may return as late as that,
   // which saves a wakeup.

@@ -14,8 +14,9 @@ Counter refused_connection_counter("block.server.refused_connections");
 // About a second, so that the wall clock soon passes a boot id that it has only just missed.
 constexpr uint64_t kMaxBootIdStep = uint64_t{1} << 30;
 
-Task<Result<bool>> negotiate_within_timeout(Stream& stream, nbd::Export served_export,
-                                            Duration timeout) {
+Task<Result<std::optional<nbd::ClientFeatures>>> negotiate_within_timeout(Stream& stream,
+                                                                          nbd::Export served_export,
+                                                                          Duration timeout) {
   co_return (co_await run_with_timeout(nbd::negotiate_as_server(stream, served_export), timeout))
       .value_or(make_error(ETIMEDOUT));
 }
@@ -48,9 +49,9 @@ Task<> BlockServer::serve_listener(Listener& listener) {
 Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice& device,
                                      HandshakeLimiter& limiter, OwnershipConfirmer* confirmer) {
   const nbd::Export served_export{.size = device.get_size(), .boot_id = get_boot_id()};
-  const Result<bool> is_transmitting = co_await limiter.run_handshake(
+  const Result<std::optional<nbd::ClientFeatures>> features = co_await limiter.run_handshake(
       *stream, negotiate_within_timeout(*stream, served_export, settings_.handshake_timeout));
-  if (!is_transmitting.value_or(false)) {
+  if (!features || !*features) {
     co_return;
   }
 
@@ -66,7 +67,7 @@ Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice
   }
 
   ServerSession session(*stream, device, registry_, fence_store_, confirmer, settings_.write_hold,
-                        settings_.flush_latency);
+                        settings_.flush_latency, **features);
   co_await session.serve_requests();
 }
 

@@ -18,6 +18,8 @@ class ServerHandshake {
  public:
   ServerHandshake(Stream& stream, Export served_export) : stream_(stream), export_(served_export) {}
 
+  ClientFeatures get_features() const { return features_; }
+
   Task<Result<bool>> negotiate() {
     stream_.send(get_struct_bytes(Greeting()));
     client_flags_ = CO_TRY(co_await receive_struct<Big32>(stream_));
@@ -95,7 +97,13 @@ class ServerHandshake {
     } else if (option_ == kOptionIdentify && payload.empty()) {
       send_reply(kReplyIdentity, get_struct_bytes(Identity{.boot_id = export_.boot_id}));
       send_reply(kReplyAck);
-    } else if (option_ == kOptionList || option_ == kOptionIdentify || option_ == kOptionStartTls) {
+    } else if (option_ == kOptionStructuredReply && payload.empty()) {
+      features_.has_structured_replies = true;
+      send_reply(kReplyAck);
+    } else if (option_ == kOptionListMetaContext || option_ == kOptionSetMetaContext) {
+      send_reply(send_meta_contexts(payload));
+    } else if (option_ == kOptionList || option_ == kOptionIdentify || option_ == kOptionStartTls ||
+               option_ == kOptionStructuredReply) {
       send_reply(kReplyErrorInvalid);
     } else {
       send_reply(kReplyErrorUnsupported);
@@ -103,11 +111,50 @@ class ServerHandshake {
     return false;
   }
 
+  static std::optional<ByteSpan> read_string(ByteReader& reader) {
+    const auto length = reader.read_struct<Big32>();
+    return length ? reader.read_bytes(*length) : std::nullopt;
+  }
+
+  // Returns the final reply.
+  OptionReplyType send_meta_contexts(ByteSpan payload) {
+    const bool is_selection = option_ == kOptionSetMetaContext;
+    features_.has_allocation_context &= !is_selection;  // Even if the option fails.
+    ByteReader reader(payload);
+    const auto name = read_string(reader);
+    const auto query_count = name ? reader.read_struct<Big32>() : std::nullopt;
+    if (!query_count || (is_selection && !features_.has_structured_replies)) {
+      return kReplyErrorInvalid;
+    }
+    bool is_matched = !is_selection && *query_count == 0;
+    for (uint32_t index = 0; index < *query_count; ++index) {
+      const auto query = read_string(reader);
+      if (!query) {
+        return kReplyErrorInvalid;
+      }
+      is_matched |= as_string_view(*query) == kAllocationContextName ||
+                    (!is_selection && as_string_view(*query) == "base:");
+    }
+    if (!reader.get_remaining().empty()) {
+      return kReplyErrorInvalid;
+    }
+    if (!name->empty()) {
+      return kReplyErrorUnknownExport;
+    }
+    if (is_matched) {
+      Bytes context;
+      append_struct(context, Big32(is_selection ? kAllocationContextId : 0));
+      append_bytes(context, as_byte_span(kAllocationContextName));
+      send_reply(kReplyMetaContext, context);
+      features_.has_allocation_context |= is_selection;
+    }
+    return kReplyAck;
+  }
+
   // Returns whether `payload` validly selects the export.
   bool send_export_info(ByteSpan payload) {
     ByteReader reader(payload);
-    const auto name_bytes = reader.read_struct<Big32>();
-    const auto name = name_bytes ? reader.read_bytes(*name_bytes) : std::nullopt;
+    const auto name = read_string(reader);
     const auto request_count = name ? reader.read_struct<Big16>() : std::nullopt;
     if (!request_count || reader.get_remaining().size() != *request_count * sizeof(Big16)) {
       send_reply(kReplyErrorInvalid);
@@ -125,6 +172,7 @@ class ServerHandshake {
 
   Stream& stream_;
   Export export_;
+  ClientFeatures features_;
   uint32_t client_flags_ = 0;
   uint32_t option_ = 0;  // The option being answered.
   bool has_tls_ = false;
@@ -160,9 +208,11 @@ Task<Result<std::vector<Bytes>>> request_option(Stream& stream, Option option, B
 
 }  // namespace
 
-Task<Result<bool>> negotiate_as_server(Stream& stream, Export served_export) {
+Task<Result<std::optional<ClientFeatures>>> negotiate_as_server(Stream& stream,
+                                                                Export served_export) {
   ServerHandshake handshake(stream, served_export);
-  co_return co_await handshake.negotiate();
+  const bool is_transmitting = CO_TRY(co_await handshake.negotiate());
+  co_return is_transmitting ? std::optional(handshake.get_features()) : std::nullopt;
 }
 
 Task<Result<Export>> negotiate_as_client(Stream& stream) {

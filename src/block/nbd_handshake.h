@@ -2,7 +2,7 @@
 
 // Both sides of the NBD fixed newstyle handshake with mandatory TLS.
 
-#include "net/network.h"
+#include "block/nbd_protocol.h"
 
 namespace tandemfs::nbd {
 
@@ -11,9 +11,10 @@ struct Export {
   uint64_t boot_id = 0;
 };
 
-// Returns true when the transmission phase begins and false if the client ended the handshake
+// Returns when the transmission phase begins, or nullopt if the client ended the handshake
 // in an orderly way. Reveals nothing about `served_export` before TLS is established.
-Task<Result<bool>> negotiate_as_server(Stream& stream, Export served_export);
+Task<Result<std::optional<ClientFeatures>>> negotiate_as_server(Stream& stream,
+                                                                Export served_export);
 
 // Fails with EACCES for a wrong key and EPROTO if the peer is not a tandemfs block server.
 Task<Result<Export>> negotiate_as_client(Stream& stream);

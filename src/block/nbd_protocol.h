@@ -18,6 +18,7 @@ inline constexpr uint64_t kOptionMagic = 0x49484156454f5054;    // "IHAVEOPT"
 inline constexpr uint64_t kOptionReplyMagic = 0x0003e889045565a9;
 inline constexpr uint32_t kRequestMagic = 0x25609513;
 inline constexpr uint32_t kReplyMagic = 0x67446698;
+inline constexpr uint32_t kStructuredReplyMagic = 0x668e33ef;
 inline constexpr uint32_t kExtensionVersion = 3;
 
 inline constexpr uint32_t kMaxOptionBytes = 8 * kKibibyte;  // An export name has at most 4 KiB.
@@ -37,6 +38,8 @@ inline constexpr uint16_t kExportSendTrim = 1 << 5;
 inline constexpr uint16_t kExportMultiConnection = 1 << 8;
 
 inline constexpr uint16_t kRequestFua = 1 << 0;
+inline constexpr uint16_t kRequestOneExtent = 1 << 3;
+inline constexpr uint16_t kRequestUncached = 1 << 13;   // An extension: BlockDevice::read_uncached.
 inline constexpr uint16_t kRequestStreamed = 1 << 15;   // An extension: Durability::kStreamed.
 inline constexpr uint16_t kRequestLazyReply = 1 << 14;  // An extension: BatchMode::kLazy.
 
@@ -48,6 +51,9 @@ enum Option : uint32_t {
   kOptionStartTls = 5,
   kOptionInfo = 6,
   kOptionGo = 7,
+  kOptionStructuredReply = 8,
+  kOptionListMetaContext = 9,
+  kOptionSetMetaContext = 10,
   kOptionIdentify = 0x74660001,
 };
 
@@ -55,6 +61,7 @@ enum OptionReplyType : uint32_t {
   kReplyAck = 1,
   kReplyServer = 2,
   kReplyInfo = 3,
+  kReplyMetaContext = 4,
   kReplyIdentity = 0x74660001,
   kReplyErrorUnsupported = 0x80000001,
   kReplyErrorInvalid = 0x80000003,
@@ -70,6 +77,7 @@ enum Command : uint16_t {
   kDisconnect = 2,
   kFlush = 3,
   kTrim = 4,
+  kBlockStatus = 7,
   kPing = 0x7401,
   kRegister = 0x7402,
   kFence = 0x7403,
@@ -169,6 +177,37 @@ struct Reply {
   Big32 magic = kReplyMagic;
   Big32 error = 0;
   Big64 cookie = 0;
+};
+
+// What a standard client has asked for in the handshake.
+struct ClientFeatures {
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+inline constexpr std::string_view kAllocationContextName = "base:allocation";
+inline constexpr uint32_t kAllocationContextId = 1;
+inline constexpr uint32_t kStateHoleAndZero = 3;
+
+enum ChunkType : uint16_t { kChunkOffsetData = 1, kChunkBlockStatus = 5, kChunkError = 0x8001 };
+
+// The only chunk of a structured reply.
+struct StructuredReply {
+  Big32 magic = kStructuredReplyMagic;
+  Big16 flags = 1;  // NBD_REPLY_FLAG_DONE.
+  Big16 type = 0;
+  Big64 cookie = 0;
+  Big32 length = 0;
+};
+
+struct ErrorChunk {
+  Big32 error = 0;
+  Big16 message_bytes = 0;
+};
+
+struct StatusDescriptor {
+  Big32 length = 0;
+  Big32 state = 0;
 };
 
 // Decodes a structure that occupies exactly `bytes`.

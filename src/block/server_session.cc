@@ -27,6 +27,8 @@ LatencyHistogram durable_latency("block.server.request", "durable_write_or_flush
 LatencyHistogram trim_latency("block.server.request", "trim");
 
 constexpr Duration kOwnershipPollInterval = std::chrono::milliseconds(5);
+// Of a reply to a block status request. The client asks again for the rest.
+constexpr size_t kMaxExtentCount = 16384;
 
 template <typename T>
 int get_error_code(const Result<T>& result) {
@@ -166,7 +168,10 @@ Task<> ServerSession::run_operation(Operation operation) {
 
 Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
   const nbd::Request& request = operation.request;
-  if ((request.flags & ~(nbd::kRequestFua | nbd::kRequestStreamed)) != 0) {
+  const uint16_t known_flags = nbd::kRequestFua | nbd::kRequestStreamed |
+                               (request.command == nbd::kRead ? nbd::kRequestUncached : 0) |
+                               (request.command == nbd::kBlockStatus ? nbd::kRequestOneExtent : 0);
+  if ((request.flags & ~known_flags) != 0) {
     co_return make_error(nbd::kErrorInvalid);
   }
   switch (request.command) {
@@ -175,6 +180,8 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
       co_return Bytes();
     case nbd::kRead:
       co_return co_await read(operation);
+    case nbd::kBlockStatus:
+      co_return co_await get_block_status(request);
     case nbd::kFence:
       co_return co_await fence(request.offset);
     case nbd::kExtend:
@@ -215,10 +222,39 @@ Task<Result<Bytes>> ServerSession::read(const Operation& operation) {
   const nbd::Request& request = operation.request;
   CO_TRY(check_range(request.offset, request.length, nbd::kErrorInvalid));
   read_counter.add();
-  Result<Bytes> data = co_await device_.read(request.offset, request.length);
+  Task<Result<Bytes>> transfer = (request.flags & nbd::kRequestUncached) != 0
+                                     ? device_.read_uncached(request.offset, request.length)
+                                     : device_.read(request.offset, request.length);
+  Result<Bytes> data = co_await transfer;
   // Checked after the read, so that a fenced node never sees its successor's writes.
   CO_TRY(check_not_fenced(operation.registration));
   co_return report_device_error(std::move(data), request);
+}
+
+Task<Result<Bytes>> ServerSession::get_block_status(const nbd::Request& request) {
+  if (!features_.has_allocation_context) {
+    co_return make_error(nbd::kErrorInvalid);
+  }
+  CO_TRY(check_range(request.offset, request.length, nbd::kErrorInvalid));
+  const std::vector<DiskRange> ranges = CO_TRY(report_device_error(
+      co_await device_.list_data_ranges({request.offset, request.length}), request));
+  const size_t max_count = (request.flags & nbd::kRequestOneExtent) != 0 ? 1 : kMaxExtentCount;
+  Bytes reply;
+  append_struct(reply, nbd::Big32(nbd::kAllocationContextId));
+  uint64_t offset = request.offset;
+  size_t count = 0;
+  const auto add_extent = [&](uint64_t end, uint32_t state) {
+    if (end > offset && count++ < max_count) {
+      append_struct(reply, nbd::StatusDescriptor{static_cast<uint32_t>(end - offset), state});
+      offset = end;
+    }
+  };
+  for (const DiskRange& range : ranges) {
+    add_extent(range.address, nbd::kStateHoleAndZero);
+    add_extent(range.address + range.length, 0);
+  }
+  add_extent(request.offset + request.length, nbd::kStateHoleAndZero);
+  co_return reply;
 }
 
 Task<Result<Bytes>> ServerSession::fence(uint64_t slot) {
@@ -383,8 +419,32 @@ Status ServerSession::check_range(uint64_t offset, uint64_t length, int beyond_e
 }
 
 void ServerSession::send_reply(const nbd::Request& request, int error_code, ByteSpan payload) {
+  if (features_.has_structured_replies &&
+      (request.command == nbd::kRead || request.command == nbd::kBlockStatus)) {
+    send_structured_reply(request, error_code, payload);
+    return;
+  }
   stream_.send(get_struct_bytes(
       nbd::Reply{.error = static_cast<uint32_t>(error_code), .cookie = request.cookie}));
+  stream_.send(payload);
+}
+
+void ServerSession::send_structured_reply(const nbd::Request& request, int error_code,
+                                          ByteSpan payload) {
+  nbd::ChunkType type = nbd::kChunkBlockStatus;
+  Bytes prefix;
+  if (error_code != 0) {
+    type = nbd::kChunkError;
+    append_struct(prefix, nbd::ErrorChunk{static_cast<uint32_t>(error_code)});
+  } else if (request.command == nbd::kRead) {
+    type = nbd::kChunkOffsetData;
+    append_struct(prefix, request.offset);
+  }
+  stream_.send(get_struct_bytes(
+      nbd::StructuredReply{.type = type,
+                           .cookie = request.cookie,
+                           .length = static_cast<uint32_t>(prefix.size() + payload.size())}));
+  stream_.send(prefix);
   stream_.send(payload);
 }
 

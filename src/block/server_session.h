@@ -21,14 +21,15 @@ class ServerSession {
  public:
   ServerSession(Stream& stream, BlockDevice& device, WriteRegistry& registry,
                 const FenceStore& fence_store, OwnershipConfirmer* confirmer, WriteHold* write_hold,
-                Duration flush_latency)
+                Duration flush_latency, nbd::ClientFeatures features)
       : stream_(stream),
         device_(device),
         registry_(registry),
         fence_store_(fence_store),
         confirmer_(confirmer),
         write_hold_(write_hold),
-        flush_latency_(flush_latency) {}
+        flush_latency_(flush_latency),
+        features_(features) {}
 
   // Returns when the connection has closed and its requests have completed.
   Task<> serve_requests();
@@ -47,6 +48,7 @@ class ServerSession {
   // These return the payload of the reply.
   Task<Result<Bytes>> execute(const Operation& operation);
   Task<Result<Bytes>> read(const Operation& operation);
+  Task<Result<Bytes>> get_block_status(const nbd::Request& request);
   Task<Result<Bytes>> fence(uint64_t slot);
   Task<Result<Bytes>> allocate_range(const Operation& operation);
   Task<Result<Bytes>> extend(const Operation& operation);
@@ -58,6 +60,7 @@ class ServerSession {
   Status check_not_fenced(const std::optional<Registration>& registration) const;
   Status check_range(uint64_t offset, uint64_t length, int beyond_end_error) const;
   void send_reply(const nbd::Request& request, int error_code, ByteSpan payload = {});
+  void send_structured_reply(const nbd::Request& request, int error_code, ByteSpan payload);
 
   Stream& stream_;
   BlockDevice& device_;
@@ -66,6 +69,7 @@ class ServerSession {
   OwnershipConfirmer* const confirmer_;  // Null if no other host can take the volume over.
   WriteHold* const write_hold_;          // Null if the server cannot hold writes.
   const Duration flush_latency_;
+  const nbd::ClientFeatures features_;
   uint64_t hold_id_ = 0;
   std::optional<Registration> registration_;
   bool is_closed_ = false;

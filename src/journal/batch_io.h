@@ -13,11 +13,6 @@ namespace tandemfs {
 Task<Status> run_concurrently(size_t count, size_t concurrency,
                               std::function<Task<Status>(size_t index)> operation);
 
-struct DiskRange {
-  uint64_t address = 0;
-  uint64_t length = 0;
-};
-
 // Calls `visit` with the index and the content of each range, in no particular order. Ranges may
 // overlap. Reads are merged if `ranges` is sorted by address.
 Task<Status> read_ranges(BlockDevice& device, std::span<const DiskRange> ranges,

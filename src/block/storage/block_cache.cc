@@ -1,6 +1,7 @@
 #include "block/storage/block_cache.h"
 
 #include <algorithm>
+#include <bitset>
 #include <boost/container/small_vector.hpp>
 #include <set>
 #include <thread>
@@ -48,6 +49,8 @@ BlockPart get_block_part(uint64_t offset, uint64_t length, uint64_t done) {
           .offset_in_range = done,
           .length = std::min(length - done, kBlockBytes - offset_in_block)};
 }
+
+bool is_unwritten(const CachePage* page) { return page != nullptr && !page->is_clean(); }
 
 // A part of a batch, which gets `prefix` and then zeros.
 struct BatchPart : BlockPart {
@@ -191,31 +194,50 @@ bool BlockCache::read_if_cached(uint64_t offset, std::span<uint8_t> output) {
 }
 
 Status BlockCache::read(uint64_t offset, std::span<uint8_t> output) {
-  const bool should_cache = output.size() <= kMaxCachedReadBytes;
+  return read_in_batches(
+      offset, output,
+      output.size() <= kMaxCachedReadBytes ? ReadMode::kFillsCache : ReadMode::kUsesCache);
+}
+
+Status BlockCache::read_uncached(uint64_t offset, std::span<uint8_t> output) {
+  return read_in_batches(offset, output, ReadMode::kUsesUnwrittenBlocks);
+}
+
+Status BlockCache::read_in_batches(uint64_t offset, std::span<uint8_t> output, ReadMode mode) {
   while (!output.empty()) {
     const uint64_t length = std::min(output.size(), kBatchBytes - offset % kBlockBytes);
-    TRY(read_batch(offset, output.first(length), should_cache));
+    TRY(read_batch(offset, output.first(length), mode));
     offset += length;
     output = output.subspan(length);
   }
   return {};
 }
 
-Status BlockCache::read_batch(uint64_t offset, std::span<uint8_t> output, bool should_cache) {
+Status BlockCache::read_batch(uint64_t offset, std::span<uint8_t> output, ReadMode mode) {
   const uint64_t begin = round_down(offset, kBlockBytes);
   const uint64_t end = std::min(round_up(offset + output.size(), kBlockBytes),
                                 round_down(image_.get_size(), kSectorBytes));
   AlignedBuffer buffer(end - begin);
-  visit_blocks(begin, end - begin, [](Shard& shard, const BlockPart& part) {
+  // A block that is unwritten at the start may be clean before the read of the image has ended.
+  std::bitset<kBatchBlockCount> uses_cache;
+  const auto update_use = [&](Shard& shard, const BlockPart& part) {
+    auto is_used = uses_cache[part.offset_in_range / kBlockBytes];
+    is_used = is_used || mode != ReadMode::kUsesUnwrittenBlocks ||
+              is_unwritten(shard.find_page(part.block_offset));
+    return static_cast<bool>(is_used);
+  };
+  visit_blocks(begin, end - begin, [&](Shard& shard, const BlockPart& part) {
     shard.pin_offset(part.block_offset);
+    update_use(shard, part);
     return true;
   });
   Status status = image_.read(begin, buffer.get_bytes());
   visit_blocks(begin, end - begin, [&](Shard& shard, const BlockPart& part) {
     shard.unpin_offset(part.block_offset);
-    CachePage* const page = status && should_cache ? shard.find_or_add_page(part.block_offset)
-                                                   : shard.find_page(part.block_offset);
-    if (status && page != nullptr) {
+    CachePage* const page = status && mode == ReadMode::kFillsCache
+                                ? shard.find_or_add_page(part.block_offset)
+                                : shard.find_page(part.block_offset);
+    if (status && page != nullptr && update_use(shard, part)) {
       AlignedBlock& block = buffer.get_block(part.offset_in_range / kBlockBytes);
       copy_sectors(page->valid_sectors, *page->data, block);
       copy_sectors(part.get_sectors() & ~page->valid_sectors, block, *page->data);
@@ -343,8 +365,27 @@ void BlockCache::queue_page(Shard& shard, CachePage& page) {
       shard.has_queued_offsets = true;
     }
     shard.queued_offsets.push_back(page.offset);
+    written_areas_.insert(page.offset);
     queued_count_.fetch_add(1, std::memory_order_relaxed);
   }
+}
+
+std::vector<DiskRange> BlockCache::list_unwritten_blocks(DiskRange range) {
+  std::vector<DiskRange> blocks;
+  const uint64_t end = range.address + range.length;
+  for (uint64_t offset = range.address; offset < end;) {
+    const uint64_t area_end = std::min(end, round_up(offset + 1, WrittenAreas::kAreaBytes));
+    if (written_areas_.contains(offset)) {
+      visit_blocks(offset, area_end - offset, [&](Shard& shard, const BlockPart& part) {
+        if (is_unwritten(shard.find_page(part.block_offset))) {
+          blocks.push_back({offset + part.offset_in_range, part.length});
+        }
+        return true;
+      });
+    }
+    offset = area_end;
+  }
+  return blocks;
 }
 
 std::vector<uint64_t> BlockCache::take_queued_offsets() {

@@ -14,6 +14,7 @@
 
 #include "block/storage/cache_shard.h"
 #include "block/storage/log_writer.h"
+#include "block/storage/written_areas.h"
 
 namespace tandemfs {
 
@@ -46,10 +47,14 @@ class BlockCache {
   // The queue's length as a fraction of the capacity, or 1 if a write has found the cache full
   // since the queue was taken.
   double get_queued_fraction() const;
+  // The parts of `range`, one for each block, whose latest content the image may lack.
+  std::vector<DiskRange> list_unwritten_blocks(DiskRange range);
 
   // The remaining functions wait for the disk.
 
   Status read(uint64_t offset, std::span<uint8_t> output);
+  // See BlockDevice::read_uncached.
+  Status read_uncached(uint64_t offset, std::span<uint8_t> output);
   // On success, the image has every earlier write to these blocks, but is not synced. A block whose
   // write fails is queued again and added to `failed_offsets`, and does not keep the others from
   // being written.
@@ -83,7 +88,9 @@ class BlockCache {
   uint64_t visit_blocks(uint64_t offset, uint64_t length, const Visitor& visit);
   CachePage* get_writable_page(Shard& shard, uint64_t block_offset);
   void queue_page(Shard& shard, CachePage& page);
-  Status read_batch(uint64_t offset, std::span<uint8_t> output, bool should_cache);
+  enum class ReadMode : uint8_t { kFillsCache, kUsesCache, kUsesUnwrittenBlocks };
+  Status read_in_batches(uint64_t offset, std::span<uint8_t> output, ReadMode mode);
+  Status read_batch(uint64_t offset, std::span<uint8_t> output, ReadMode mode);
   // Adds the blocks that another thread is writing to `busy_offsets`.
   Status write_blocks(std::span<const uint64_t> block_offsets, std::vector<uint64_t>& busy_offsets,
                       std::vector<uint64_t>* failed_offsets);
@@ -95,6 +102,7 @@ class BlockCache {
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<uint64_t> queued_count_ = 0;
   std::atomic<bool> is_exhausted_ = false;
+  WrittenAreas written_areas_;
 };
 
 }  // namespace tandemfs

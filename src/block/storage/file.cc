@@ -75,6 +75,23 @@ class SystemFile final : public File {
     return status.has_value();
   }
 
+  std::vector<DiskRange> list_data_ranges(DiskRange range) override {
+    std::vector<DiskRange> ranges;
+    const auto end = static_cast<off_t>(range.address + range.length);
+    for (auto offset = static_cast<off_t>(range.address); offset < end;) {
+      const off_t data = lseek(descriptor_.get(), offset, SEEK_DATA);
+      if (data >= end || (data < 0 && errno == ENXIO)) {
+        break;
+      }
+      offset = data < 0 ? data : std::min(end, lseek(descriptor_.get(), data, SEEK_HOLE));
+      if (offset < 0) {  // As for a raw device.
+        return {range};
+      }
+      ranges.push_back({static_cast<uint64_t>(data), static_cast<uint64_t>(offset - data)});
+    }
+    return ranges;
+  }
+
   Status allocate_range(uint64_t offset, uint64_t length) override {
     if (kind_ == FileKind::kRawDevice) {
       return make_error(EOPNOTSUPP);

@@ -73,6 +73,8 @@ class File {
   void set_write_gate(WriteGate* gate) { write_gate_ = gate; }
 
   virtual Status read(uint64_t offset, std::span<uint8_t> output) = 0;
+  // See BlockDevice::list_data_ranges.
+  virtual std::vector<DiskRange> list_data_ranges(DiskRange range) { return {range}; }
   Status write(uint64_t offset, ByteSpan data, Durability durability);
   // Attempts every one of these kVolatile writes, and sets is_written on those that succeed.
   Status write_ranges(std::span<RangeWrite> writes);

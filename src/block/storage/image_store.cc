@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/counter.h"
 #include "block/storage/log_replay.h"
 
@@ -83,6 +85,27 @@ bool ImageStore::read_if_cached(uint64_t offset, std::span<uint8_t> output) {
 Status ImageStore::read(uint64_t offset, std::span<uint8_t> output) {
   TRY(cache_->read(offset, output));
   return check_no_sync_failed();
+}
+
+Status ImageStore::read_uncached(uint64_t offset, std::span<uint8_t> output) {
+  TRY(cache_->read_uncached(offset, output));
+  return check_no_sync_failed();
+}
+
+// The cache comes first, because a block moves from there to the image.
+std::vector<DiskRange> ImageStore::list_data_ranges(DiskRange range) {
+  std::vector<DiskRange> parts = cache_->list_unwritten_blocks(range);
+  std::ranges::copy(image_.list_data_ranges(range), std::back_inserter(parts));
+  std::ranges::sort(parts, {}, &DiskRange::address);
+  std::vector<DiskRange> ranges;
+  for (const DiskRange& part : parts) {
+    if (ranges.empty() || part.address > ranges.back().address + ranges.back().length) {
+      ranges.push_back(part);
+    }
+    DiskRange& last = ranges.back();
+    last.length = std::max(last.length, part.address + part.length - last.address);
+  }
+  return ranges;
 }
 
 Result<size_t> ImageStore::write_some(uint64_t offset, ByteSpan data) {

@@ -43,6 +43,9 @@ class ImageStore {
   // The remaining functions wait for the disk.
 
   Status read(uint64_t offset, std::span<uint8_t> output);
+  // These two are those of BlockDevice.
+  Status read_uncached(uint64_t offset, std::span<uint8_t> output);
+  std::vector<DiskRange> list_data_ranges(DiskRange range);
   // Writes `data` to the image only. Until it returns, no other write may overlap it.
   Status write_streamed(uint64_t offset, ByteSpan data);
   Status discard(uint64_t offset, uint64_t length);

@@ -56,6 +56,22 @@ Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
   co_return erase_reserved_area(offset, std::move(*buffer));
 }
 
+Task<Result<Bytes>> LoopDevice::read_uncached(uint64_t offset, uint64_t length) {
+  const auto buffer = std::make_shared<Bytes>(length);
+  CO_TRY(co_await run_on_worker(
+      [&store = store_, offset, buffer] { return store.read_uncached(offset, *buffer); }));
+  co_return erase_reserved_area(offset, std::move(*buffer));
+}
+
+Task<Result<std::vector<DiskRange>>> LoopDevice::list_data_ranges(DiskRange range) {
+  const auto ranges = std::make_shared<std::vector<DiskRange>>();
+  CO_TRY(co_await run_on_worker([&store = store_, range, ranges] {
+    *ranges = store.list_data_ranges(range);
+    return store.check_no_sync_failed();
+  }));
+  co_return std::move(*ranges);
+}
+
 Task<Status> LoopDevice::write_streamed(uint64_t offset, ByteSpan data) {
   // The job reads the caller's data. Only the server's stop cancels this coroutine, and then waits.
   const auto completion = std::make_shared<std::promise<void>>();

@@ -18,6 +18,8 @@ class LoopDevice final : public BlockDevice {
 
   uint64_t get_size() const override { return store_.get_size(); }
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
+  Task<Result<Bytes>> read_uncached(uint64_t offset, uint64_t length) override;
+  Task<Result<std::vector<DiskRange>>> list_data_ranges(DiskRange range) override;
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override;
   Task<Status> write_durably_by(uint64_t offset, ByteSpan data, Instant due_time) override;
   Task<Status> write_batch(WriteBatch batch, BatchMode mode, Instant due_time) override;
