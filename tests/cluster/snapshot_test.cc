@@ -177,9 +177,9 @@ TEST_F(SnapshotTest, MountRestoresARemovedFileAndChangesNothing) {
   EXPECT_EQ(read_file(get_mount(2) / "new/message"), "body");
   EXPECT_EQ(try_write_file(view / "new/message", "other"), EROFS);
   expect_refusal({"delete", "daily"}, "is mounted");
-  run_checked_command({"umount", view});
   EXPECT_EQ(get_modification_time_ns(image), modification_time_ns);
-  EXPECT_TRUE(wait_for_deletion("daily"));
+  run_checked_command({"umount", view});
+  run_snapshot({"delete", "daily"});
   EXPECT_THAT(list_names(storage / "xfs/snapshots.volume.img"), IsEmpty());
 }
 

@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "block/block_client.h"
 #include "block/image_file.h"
@@ -64,6 +66,19 @@ Status verify_capture(const Path& snapshot_image, uint64_t boot_id) {
   }
   TRY(open_image_file(snapshot_image, ImageAccess::kReadOnly));  // Checks the log.
   return {};
+}
+
+// The processes of a mount exit a moment after `umount` has returned.
+bool wait_until_unused(const Path& image_path) {
+  const FileDescriptor image(::open(image_path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  while (image && flock(image.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return true;
 }
 
 }  // namespace
@@ -140,8 +155,7 @@ Status SnapshotCatalog::delete_snapshot(const std::string& name) const {
   TRY(find_snapshot(name));
   const FileDescriptor lock = TRY(begin_change());
   const Snapshot snapshot = TRY(find_snapshot(name));
-  if (const FileDescriptor image(::open(snapshot.image.c_str(), O_RDONLY | O_CLOEXEC));
-      image && flock(image.get(), LOCK_EX | LOCK_NB) != 0) {
+  if (!wait_until_unused(snapshot.image)) {
     return make_error(EBUSY, fmt::format("the snapshot {} is mounted or being checked", name));
   }
   rename(directory_ / name, get_incomplete_path(name));
