@@ -114,6 +114,15 @@ TEST_F(WatchTest, NeedsReadPermissionAndHasALimit) {
   run_as_user({5001, 6001}, [&] { EXPECT_EQ(try_watch(local), EACCES); });
   EXPECT_EQ(try_watch(get_directory()), EOPNOTSUPP);
   std::vector<Watch> watches;
+  for (const auto& [uid, total_count] : {std::pair(5001U, 128U), std::pair(5002U, 192U)}) {
+    run_as_user({uid, 6001}, [&] {
+      while (Watch watch = open_watch(get_mount(0))) {
+        watches.push_back(std::move(watch));
+      }
+      EXPECT_EQ(errno, EMFILE);
+    });
+    EXPECT_EQ(watches.size(), total_count);
+  }
   while (watches.size() < 256) {
     ASSERT_TRUE(watches.emplace_back(open_watch(local)));
   }

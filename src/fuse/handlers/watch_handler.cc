@@ -1,6 +1,7 @@
 #include "fuse/handlers/watch_handler.h"
 
 #include <climits>
+#include <set>
 
 #include "fuse/protocol/watch_ioctl_protocol.h"
 
@@ -10,7 +11,13 @@ namespace {
 // Of all mounts of the node. Each watched directory costs every node of the cluster a task.
 constexpr size_t kMaxWatchCount = 256;
 
-size_t watch_count = 0;
+// The user of each watch.
+std::multiset<uint32_t> watch_owners;
+
+// Another user than root gets at most half of the watches that the others have left.
+bool may_add_watch(uint32_t uid) {
+  return watch_owners.size() + (uid == 0 ? 0 : watch_owners.count(uid)) < kMaxWatchCount;
+}
 
 Task<> wait_for_event(NameEventQueue& queue, int timeout_ms) {
   co_await queue.wait_for_event(
@@ -34,18 +41,23 @@ Bytes take_events(NameEventQueue& queue) {
 
 }  // namespace
 
-WatchHandler::~WatchHandler() { watch_count -= watches_.size(); }
+WatchHandler::~WatchHandler() {
+  while (!watches_.empty()) {
+    end_watch(watches_.begin()->first);
+  }
+}
 
 Task<Status> WatchHandler::read_events(Request& request) {
   const uint64_t handle = request.get_argument<fuse_ioctl_in>().fh;
   if (!watches_.contains(handle)) {
-    if (watch_count == kMaxWatchCount) {
+    const uint32_t uid = request.get_header().uid;
+    if (!may_add_watch(uid)) {
       co_return make_error(EMFILE);
     }
-    ++watch_count;
-    watches_[handle] = context_.file_system.watch_directory(context_.get_inode(request));
+    watch_owners.insert(uid);
+    watches_[handle] = {uid, context_.file_system.watch_directory(context_.get_inode(request))};
   }
-  DirectoryWatch& watch = *watches_.at(handle);
+  DirectoryWatch& watch = *watches_.at(handle).watch;
   if (!watch.has_failed() && watch.get_queue().empty()) {
     const auto timeout_ms =
         *ByteReader(request.get_payload<fuse_ioctl_in>()).read_struct<int32_t>();
@@ -63,6 +75,10 @@ Task<Status> WatchHandler::read_events(Request& request) {
   co_return watch.has_failed() ? make_error(EIO) : request.reply(take_events(watch.get_queue()));
 }
 
-void WatchHandler::end_watch(uint64_t handle) { watch_count -= watches_.erase(handle); }
+void WatchHandler::end_watch(uint64_t handle) {
+  if (const auto entry = watches_.extract(handle)) {
+    watch_owners.erase(watch_owners.find(entry.mapped().uid));
+  }
+}
 
 }  // namespace tandemfs

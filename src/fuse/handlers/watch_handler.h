@@ -23,8 +23,13 @@ class WatchHandler : boost::noncopyable {
   void end_watch(uint64_t handle);
 
  private:
+  struct OwnedWatch {
+    uint32_t uid = 0;
+    std::unique_ptr<DirectoryWatch> watch;
+  };
+
   MountContext& context_;
-  std::map<uint64_t, std::unique_ptr<DirectoryWatch>> watches_;  // By handle.
+  std::map<uint64_t, OwnedWatch> watches_;  // By handle.
 };
 
 }  // namespace tandemfs
