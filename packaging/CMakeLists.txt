@@ -14,6 +14,7 @@ endfunction()
 add_man_page(command-line.md tandemfs 8 "shared-disk cluster filesystem")
 add_man_page(fstab.md mount.tandemfs 8 "mount and unmount a tandemfs volume")
 add_man_page(deployment.md tandemfs-deployment 7 "install a cluster on several machines")
+add_man_page(standby.md tandemfs-standby 7 "automatic failover of the block server")
 add_man_page(library.md libtandemfs 3 "store, read and remove whole files")
 install(FILES mount.fuse.tandemfs.8 umount.fuse.tandemfs.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
 

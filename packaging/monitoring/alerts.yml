@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A failed node still holds its locks. Run tandemfs status.
+      - alert: TandemfsStandbyMissing
+        expr: max(tandemfs_membership_is_standby_missing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No standby can replace the block server. tandemfs status says why.
       - alert: TandemfsNodeFenced
         expr: sum(increase(tandemfs_membership_lease_expiries_total[10m])) > 0
         labels: {severity: warning}

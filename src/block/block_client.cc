@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <map>
 #include <numeric>
+#include <optional>
 
 #include "base/counter.h"
 #include "block/nbd_handshake.h"
@@ -21,6 +23,8 @@ Counter timeout_counter("block.client.timeouts");
 // The timeout is counted in ticks, each a separate sleep. However long this process is paused,
 // the pause is one tick, and the event loop reads the socket before the next.
 constexpr int kTicksPerTimeout = 4;
+// Between connection attempts to an address at which a successor may start.
+constexpr std::chrono::milliseconds kSearchInterval(40);
 constexpr uint64_t kPingCookie = nbd::kMaxRequestsInFlight;
 
 uint16_t get_request_flags(Durability durability) {
@@ -36,16 +40,25 @@ nbd::Request make_batch_request(const WriteBatch& batch, BatchMode mode) {
           .length = batch.get_encoded_bytes()};
 }
 
+using ConnectResult = Result<std::unique_ptr<BlockClient>>;
+
 class NbdClient final : public BlockClient {
  public:
-  NbdClient(std::unique_ptr<Stream> stream, nbd::Export served_export, Duration timeout)
-      : stream_(std::move(stream)), peer_name_(stream_->get_peer_name()), export_(served_export) {
+  NbdClient(Network& network, Endpoint endpoint, std::vector<Endpoint> other_endpoints,
+            std::unique_ptr<Stream> stream, nbd::Export served_export, Duration timeout)
+      : network_(network),
+        endpoint_(std::move(endpoint)),
+        other_endpoints_(std::move(other_endpoints)),
+        stream_(std::move(stream)),
+        peer_name_(stream_->get_peer_name()),
+        export_(served_export) {
     std::iota(free_cookies_.rbegin(), free_cookies_.rend(), 0);
     tasks_.spawn(run_receiver());
     tasks_.spawn(enforce_timeout(timeout));
   }
   ~NbdClient() override { close(); }
 
+  const Endpoint& get_endpoint() const override { return endpoint_; }
   uint64_t get_size() const override { return export_.size; }
   uint64_t get_boot_id() const override { return export_.boot_id; }
 
@@ -361,15 +374,37 @@ class NbdClient final : public BlockClient {
 
   Task<> enforce_timeout(Duration timeout) {
     int silent_tick_count = 0;
+    std::optional<TaskScope> search_scope;
     while (!co_await failure_->event.wait(get_time() + timeout / kTicksPerTimeout)) {
       if (std::exchange(has_received_, false)) {
         silent_tick_count = 0;
+        search_scope.reset();
       } else if (++silent_tick_count == kTicksPerTimeout) {
         timeout_counter.add();
         fail({ETIMEDOUT,
               fmt::format("no reply for {}", duration_cast<std::chrono::milliseconds>(timeout))});
       } else {
         send_ping();
+        if (!search_scope) {
+          search_scope.emplace();
+          for (const Endpoint& endpoint : other_endpoints_) {
+            search_scope->spawn(search_successor(endpoint, timeout));
+          }
+        }
+      }
+    }
+  }
+
+  Task<> search_successor(Endpoint endpoint, Duration timeout) {
+    while (true) {
+      co_await sleep_for(kSearchInterval);
+      if (has_received_) {
+        co_return;  // The next tick resets the scope.
+      }
+      const ConnectResult other = co_await connect(network_, endpoint, timeout);
+      if (other && (*other)->get_boot_id() > get_boot_id()) {
+        fail({ESTALE, "it has been replaced by " + endpoint.to_string()});
+        co_return;
       }
     }
   }
@@ -398,6 +433,9 @@ class NbdClient final : public BlockClient {
     }
   }
 
+  Network& network_;
+  const Endpoint endpoint_;
+  const std::vector<Endpoint> other_endpoints_;
   std::unique_ptr<Stream> stream_;
   std::string peer_name_;
   nbd::Export export_;
@@ -414,26 +452,96 @@ class NbdClient final : public BlockClient {
   TaskScope tasks_;
 };
 
-Task<Result<std::unique_ptr<BlockClient>>> connect_and_negotiate(Network& network,
-                                                                 Endpoint endpoint,
-                                                                 Duration timeout) {
-  auto stream = CO_TRY(co_await network.connect(std::move(endpoint)));
+Task<ConnectResult> connect_and_negotiate(Network& network, Endpoint endpoint,
+                                          std::vector<Endpoint> other_endpoints, Duration timeout) {
+  auto stream = CO_TRY(co_await network.connect(endpoint));
   const nbd::Export served_export = CO_TRY(co_await nbd::negotiate_as_client(*stream));
-  co_return std::make_unique<NbdClient>(std::move(stream), served_export, timeout);
+  auto client = std::make_unique<NbdClient>(network, std::move(endpoint), other_endpoints,
+                                            std::move(stream), served_export, timeout);
+  // A server that has lost the volume may complete a handshake, but answers no ping.
+  if (!other_endpoints.empty()) {
+    CO_TRY(co_await client->confirm_registration());
+  }
+  co_return std::move(client);
 }
 
-}  // namespace
-
-Task<Result<std::unique_ptr<BlockClient>>> BlockClient::connect(Network& network, Endpoint endpoint,
-                                                                Duration timeout) {
-  auto client =
-      co_await run_with_timeout(connect_and_negotiate(network, endpoint, timeout), timeout);
+Task<ConnectResult> connect_within_timeout(Network& network, Endpoint endpoint,
+                                           std::vector<Endpoint> other_endpoints,
+                                           Duration timeout) {
+  auto client = co_await run_with_timeout(
+      connect_and_negotiate(network, endpoint, std::move(other_endpoints), timeout), timeout);
   if (!client) {
     co_return make_error(
         ETIMEDOUT, fmt::format("block server {}: no handshake within {}", endpoint.to_string(),
                                duration_cast<std::chrono::milliseconds>(timeout)));
   }
   co_return std::move(*client);
+}
+
+// Tries all endpoints at once. While one attempt hangs, those that have failed are repeated.
+class OwnerSearch {
+ public:
+  OwnerSearch(Network& network, std::vector<Endpoint> endpoints, Duration timeout)
+      : network_(network), endpoints_(std::move(endpoints)), timeout_(timeout) {
+    for (size_t index = 0; index < endpoints_.size(); ++index) {
+      scope_.spawn(try_endpoint(index));
+    }
+  }
+
+  Task<ConnectResult> wait_for_result() {
+    co_await is_finished_.wait();
+    if (client_) {
+      co_return std::move(client_);
+    }
+    Error combined{errors_.begin()->second.code, {}};
+    for (const auto& [index, error] : errors_) {
+      combined.code = error.code == EACCES || error.code == EPROTO ? error.code : combined.code;
+      combined.message += (index == 0 ? "" : "; ") + error.to_string();
+    }
+    co_return tl::unexpected(std::move(combined));
+  }
+
+ private:
+  Task<> try_endpoint(size_t index) {
+    std::vector<Endpoint> other_endpoints = endpoints_;
+    std::erase(other_endpoints, endpoints_[index]);
+    while (!is_finished_.is_set()) {
+      ConnectResult client =
+          co_await connect_within_timeout(network_, endpoints_[index], other_endpoints, timeout_);
+      if (client) {
+        client_ = std::move(*client);
+      } else {
+        errors_[index] = client.error();
+      }
+      if (client_ || errors_.size() == endpoints_.size()) {
+        is_finished_.set();
+      }
+      co_await sleep_for(kSearchInterval);
+    }
+  }
+
+  Network& network_;
+  const std::vector<Endpoint> endpoints_;
+  const Duration timeout_;
+  std::unique_ptr<BlockClient> client_;
+  std::map<size_t, Error> errors_;  // By index into endpoints_.
+  Event is_finished_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Task<ConnectResult> BlockClient::connect(Network& network, Endpoint endpoint, Duration timeout) {
+  return connect_within_timeout(network, std::move(endpoint), {}, timeout);
+}
+
+Task<ConnectResult> BlockClient::connect_to_owner(Network& network, std::vector<Endpoint> endpoints,
+                                                  Duration timeout) {
+  if (endpoints.size() == 1) {
+    co_return co_await connect(network, endpoints[0], timeout);
+  }
+  OwnerSearch search(network, std::move(endpoints), timeout);
+  co_return co_await search.wait_for_result();
 }
 
 }  // namespace tandemfs

@@ -36,6 +36,12 @@ class BlockClient : public BlockDevice {
   // Fails with EACCES for a wrong key and EPROTO if the peer is not a tandemfs block server.
   static Task<Result<std::unique_ptr<BlockClient>>> connect(Network& network, Endpoint endpoint,
                                                             Duration timeout);
+  // Connects to whichever of `endpoints` owns the volume. If that server falls silent, the client
+  // fails as soon as another of them has replaced it, without waiting for `timeout`.
+  static Task<Result<std::unique_ptr<BlockClient>>> connect_to_owner(
+      Network& network, std::vector<Endpoint> endpoints, Duration timeout);
+
+  virtual const Endpoint& get_endpoint() const = 0;
 
   // Identifies this run of the block server. A later run has a greater value.
   virtual uint64_t get_boot_id() const = 0;

@@ -118,7 +118,8 @@ class ThreadedImageServer final : public ImageServer {
     const int has_timestamps = options.flush_latency > Duration::zero() ? 1 : 0;
     setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, &has_timestamps,
                sizeof(has_timestamps));
-    ownership_ = TRY(VolumeOwnership::acquire(*image_));
+    ownership_ = TRY(VolumeOwnership::acquire(*image_, ForeignOwnerPolicy::kRefuse,
+                                              /*fence_host=*/{}, options.accepts_standby));
     if (!ownership_) {
       spdlog::warn("{} is not a tandemfs volume, and is served read-only",
                    options.image_path.string());
@@ -345,8 +346,7 @@ Result<std::unique_ptr<ImageServer>> ImageServer::start(const BlockServerOptions
   return server;
 }
 
-Status run_block_server(const BlockServerOptions& options) {
-  EventLoop loop(options.key);
+Status run_block_server(EventLoop& loop, const BlockServerOptions& options) {
   return loop.run(serve_until_signal(loop, options));
 }
 

@@ -7,7 +7,7 @@
 
 #include "block/block_server.h"
 #include "block/storage/durability_mode.h"
-#include "net/cluster_key.h"
+#include "net/event_loop.h"
 
 namespace tandemfs {
 
@@ -22,6 +22,7 @@ struct BlockServerOptions {
   uint64_t log_bytes = 0;              // 0 selects 1/32 of the image, from 16 MiB to 512 MiB.
   uint64_t cache_bytes = 0;            // 0 selects 1 GiB.
   std::filesystem::path boot_id_path;  // See storage/boot_id_file.h.
+  bool accepts_standby = false;        // See OwnerRecord::accepts_standby.
   // A copy of the running volume that is older than this is refused after a crash.
   Duration progress_interval = std::chrono::milliseconds(500);
   // Called once, when the server accepts connections.
@@ -49,7 +50,7 @@ class ImageServer {
   virtual Status stop() = 0;
 };
 
-// Runs an ImageServer until SIGINT or SIGTERM.
-Status run_block_server(const BlockServerOptions& options);
+// Runs an ImageServer until `loop` receives SIGINT or SIGTERM.
+Status run_block_server(EventLoop& loop, const BlockServerOptions& options);
 
 }  // namespace tandemfs

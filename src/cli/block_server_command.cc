@@ -7,6 +7,7 @@
 #include "cli/daemon.h"
 #include "cli/image.h"
 #include "cli/power_fence_command.h"
+#include "cli/standby.h"
 #include "format/incarnation.h"
 #include "net/endpoint.h"
 
@@ -18,15 +19,13 @@ struct Arguments {
   std::string image_path;
   std::string listen_address;
   uint32_t thread_count = 0;
+  bool is_standby = false;
 };
 
 struct TakeOverArguments {
   std::string image_path;
   std::vector<std::string> fence_command;
 };
-
-// A management controller can take a minute to confirm that its machine is off.
-constexpr Duration kFenceCommandTimeout = std::chrono::minutes(5);
 
 Result<std::string> get_image_path(const Arguments& arguments, const Settings& settings) {
   if (arguments.image_path.empty() && settings.image.empty()) {
@@ -40,7 +39,8 @@ Result<Endpoint> get_listen_address(const Arguments& arguments, const Settings& 
     return parse_endpoint(arguments.listen_address);
   }
   TRY(require_block_server(settings));
-  return settings.cluster.block_server;
+  return settings.cluster.second_block_server ? select_local_address(settings.cluster)
+                                              : settings.cluster.block_server;
 }
 
 // Empty if there is no state directory, or the image holds no volume.
@@ -72,14 +72,22 @@ Status run_block_server_command(const Arguments& arguments) {
                              .durability_mode = settings.durability_mode,
                              .log_bytes = settings.log_bytes,
                              .cache_bytes = settings.cache_bytes,
+                             .accepts_standby = settings.cluster.second_block_server.has_value(),
                              .on_listening = [](const Endpoint&) { notify_readiness(); }};
   TRY(require_whole_volume(options.image_path));
-  options.boot_id_path = get_boot_id_path(settings, options.image_path);
+  if (options.accepts_standby) {
+    TRY(require_shareable_volume(settings, options.image_path));
+  }
   options.endpoint = TRY(get_listen_address(arguments, settings));
   options.key = TRY(load_cluster_key(settings));
-  return run_as_daemon(settings, MetricsPortOffset::kBlockServer, 0, [&] {
+  return run_as_daemon(settings, MetricsPortOffset::kBlockServer, 0, [&]() -> Status {
     raise_server_priority(settings);
-    return run_block_server(options);
+    EventLoop loop(options.key);
+    if (arguments.is_standby && !TRY(wait_as_standby(loop, settings, options))) {
+      return {};
+    }
+    options.boot_id_path = get_boot_id_path(settings, options.image_path);
+    return run_block_server(loop, options);
   });
 }
 
@@ -103,7 +111,7 @@ Status run_take_over(const TakeOverArguments& arguments) {
   if (!arguments.fence_command.empty()) {
     fence_host = [&](const std::string& host_name) {
       return loop.run(
-          run_power_fence_command(loop, arguments.fence_command, host_name, kFenceCommandTimeout));
+          run_power_fence_command(loop, arguments.fence_command, host_name, kHostFenceTimeout));
     };
   }
   TRY(take_over_image(image_path, fence_host));
@@ -125,7 +133,10 @@ void add_block_server_command(CLI::App& app, int& exit_code) {
   add_cluster_options(command, arguments.sources);
   add_setting_options(command, arguments.sources,
                       {"flush_latency", "polling", "state_directory", "durability_mode", "log_size",
-                       "cache_size", "metrics_address"});
+                       "cache_size", "metrics_address", "standby_fence_command"});
+  command.add_flag("--standby", arguments.is_standby,
+                   "If the other host of block_server owns the volume, wait until it fails, fence "
+                   "it and take over");
   command
       .add_option("--listen", arguments.listen_address,
                   "Address to listen on (default: the block server's address)")

@@ -81,12 +81,13 @@ kill -KILL $pid -$pid 0 2>/dev/null)";
 
 }  // namespace
 
-Status validate_power_fence_command(const std::vector<std::string>& command) {
+Status validate_power_fence_command(const std::vector<std::string>& command,
+                                    std::string_view setting_name) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(command.at(0), error) ||
       access(command[0].c_str(), X_OK) != 0) {
-    return make_error(
-        EINVAL, fmt::format("power_fence_command: {:?} is not an executable file", command[0]));
+    return make_error(EINVAL,
+                      fmt::format("{}: {:?} is not an executable file", setting_name, command[0]));
   }
   return {};
 }

@@ -74,15 +74,10 @@ Status parse_clock_mode(std::string_view text, Settings& settings) {
   return make_error(EINVAL, fmt::format("expected stoppable or continuous, not {:?}", text));
 }
 
-Status parse_block_server(std::string_view text, Settings& settings) {
-  settings.cluster.block_server = TRY(parse_server_address(text));
-  return {};
-}
-
-Status parse_lock_servers(std::string_view text, Settings& settings) {
+Result<std::vector<Endpoint>> parse_server_addresses(std::string_view text, size_t max_count) {
   const std::vector<std::string> addresses = split_list(text);
-  if (text.empty() || addresses.size() > kMaxLockServerCount) {
-    return make_error(EINVAL, fmt::format("expected 1 to {} addresses", kMaxLockServerCount));
+  if (text.empty() || addresses.size() > max_count) {
+    return make_error(EINVAL, fmt::format("expected 1 to {} addresses", max_count));
   }
   std::vector<Endpoint> endpoints;
   for (const std::string& address : addresses) {
@@ -92,7 +87,19 @@ Status parse_lock_servers(std::string_view text, Settings& settings) {
     }
     endpoints.push_back(std::move(endpoint));
   }
-  settings.cluster.lock_servers = std::move(endpoints);
+  return endpoints;
+}
+
+Status parse_block_server(std::string_view text, Settings& settings) {
+  const std::vector<Endpoint> endpoints = TRY(parse_server_addresses(text, /*max_count=*/2));
+  settings.cluster.block_server = endpoints[0];
+  settings.cluster.second_block_server =
+      endpoints.size() == 2 ? std::optional(endpoints[1]) : std::nullopt;
+  return {};
+}
+
+Status parse_lock_servers(std::string_view text, Settings& settings) {
+  settings.cluster.lock_servers = TRY(parse_server_addresses(text, kMaxLockServerCount));
   return {};
 }
 
@@ -253,7 +260,11 @@ toml::array list_disabled_optimizations(const OptimizationOptions& options) {
 
 constexpr auto kSettings = std::to_array<SettingDefinition>({
     {"key_file", "FILE", "The cluster key, from keygen", parse_path<&Settings::key_file>},
-    {"block_server", "HOST:PORT", "Address of the block server", parse_block_server},
+    {"block_server", "HOST:PORT[,HOST:PORT]",
+     "Address of the block server, and that of its standby, in any order", parse_block_server},
+    {"standby_fence_command", "PROGRAM,ARGUMENT,...",
+     "Fences the host of the other block server, whose name is appended (default: none)",
+     parse_command<&Settings::standby_fence_command>},
     {"lock_servers", "HOST:PORT,...", "Addresses of the lock servers, in order of id",
      parse_lock_servers},
     {"lease", "DURATION", "Lease of a node; equal on all processes (default: 2s)", parse_lease},
@@ -448,6 +459,13 @@ std::string format_config_file(const Settings& settings) {
   if (!settings.power_fence_command.empty()) {
     table.insert("power_fence_command", make_array(settings.power_fence_command));
     table.insert("power_fence_timeout", format_duration(settings.cluster.power_fence.timeout));
+  }
+  if (const std::optional<Endpoint>& second = settings.cluster.second_block_server) {
+    table.insert_or_assign("block_server", toml::array{settings.cluster.block_server.to_string(),
+                                                       second->to_string()});
+  }
+  if (!settings.standby_fence_command.empty()) {
+    table.insert("standby_fence_command", make_array(settings.standby_fence_command));
   }
   if (!settings.snapshot_command.empty()) {
     table.insert("snapshot_command", make_array(settings.snapshot_command));

@@ -29,7 +29,8 @@ struct Settings {
   // Of a lock server. It excludes a machine whose clock was frozen, and has no default because it
   // depends on the site. Set it if nodes are virtual machines. See journal/power-fence.md.
   std::vector<std::string> power_fence_command;
-  std::vector<std::string> snapshot_command;  // Empty for reflinks.
+  std::vector<std::string> standby_fence_command;  // Needed unless the device has reservations.
+  std::vector<std::string> snapshot_command;       // Empty for reflinks.
   Duration flush_latency{};
   // Polling saves wakeups, which are slow on a virtual machine. It is off because each busy event
   // loop then occupies a CPU; set about 1ms where CPUs are spare. See journal/delivery-cost.md.

@@ -16,7 +16,9 @@ struct Arguments {
 // A name lookup can take longer than the timeout of a query.
 Task<> resolve_host_names(EventLoop& loop, const ClusterConfig& config) {
   TaskScope scope;
-  scope.spawn(loop.resolve_host_name(config.block_server));
+  for (const Endpoint& endpoint : config.list_block_servers()) {
+    scope.spawn(loop.resolve_host_name(endpoint));
+  }
   for (const Endpoint& endpoint : config.lock_servers) {
     scope.spawn(loop.resolve_host_name(endpoint));
   }

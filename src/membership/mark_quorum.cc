@@ -45,10 +45,6 @@ ServerMask remove_retired_servers(const ServerContext& context, ServerMask mask)
   return mask & ((1U << context.settings.lock_server_count) - 1) & ~context.retired_server_mask;
 }
 
-bool has_majority(ServerMask voters, ServerMask servers) {
-  return 2 * std::popcount<ServerMask>(voters & servers) > std::popcount(voters);
-}
-
 std::string format_server_ids(ServerMask mask) {
   return fmt::format("[{}]", fmt::join(list_server_ids(mask), ", "));
 }

@@ -282,8 +282,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   }
 
   Task<Status> replay_with_ticket(ReplayTicket ticket) {
-    const std::unique_ptr<BlockClient> device =
-        CO_TRY(co_await BlockClient::connect(network_, config_.block_server, timing_.peer_timeout));
+    const std::unique_ptr<BlockClient> device = CO_TRY(co_await BlockClient::connect_to_owner(
+        network_, config_.list_block_servers(), timing_.peer_timeout));
     CO_TRY(co_await device->register_writer(ticket.registration));
     if (ticket.is_restoration != 0) {
       co_return co_await restore_(*device);

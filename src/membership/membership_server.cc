@@ -9,6 +9,7 @@
 #include "membership/coordinator.h"
 #include "membership/final_heartbeat_keeper.h"
 #include "membership/server_link.h"
+#include "membership/standby_witness.h"
 
 namespace tandemfs {
 namespace {
@@ -19,6 +20,7 @@ constexpr size_t kMaxSendBufferBytes = 64 * kKibibyte;
 
 Gauge coordinator_gauge("membership.is_coordinator");
 Gauge availability_gauge("membership.is_cluster_available");
+Gauge standby_gauge("membership.is_standby_missing");
 Gauge epoch_gauge("membership.epoch");
 Gauge active_node_gauge("membership.active_nodes");
 Gauge recovering_node_gauge("membership.recovering_nodes");
@@ -48,7 +50,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
         server_id_(server_id),
         peers_(config_, views_),
         marks_(mark_store, timing_, [this] { request_heartbeats(); }),
-        final_heartbeats_(mark_store, peers_, timing_) {
+        final_heartbeats_(mark_store, peers_, timing_),
+        standby_witness_(config_, peers_) {
     if (const Status status = validate_arguments(); !status) {
       fail(status.error());
       return;
@@ -214,6 +217,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
         if (coordinator_) {
           coordinator_->handle_replay_result(peer, *result);
         }
+      } else if (const auto query =
+                     decode_membership_message<StandbyQuery>(*frame, kStandbyQuery)) {
+        standby_witness_.answer_query(peer, *query, marks_.get_report().mark);
       } else {
         spdlog::warn(
             "closing the membership connection of {}: malformed frame of type {} and {} bytes",
@@ -251,6 +257,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       const bool is_available = has_coordinator_lease() && !needs_replay(views_.get_view()) &&
                                 !find_refusing_node() && !marks_.get_problem();
       availability_gauge.set(is_available ? 1 : 0);
+      standby_gauge.set(standby_witness_.is_standby_missing() ? 1 : 0);
     }
   }
 
@@ -266,7 +273,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       marks_.set_problem(std::nullopt);
       if (std::string message = status->error().to_string(); message != previous_message) {
         spdlog::warn("lock server {} will reconnect to the block server at {}: {}", server_id_,
-                     config_.block_server.to_string(), message);
+                     config_.format_block_servers(), message);
         previous_message = std::move(message);
       }
       co_await sleep_for(timing_.retry_interval);
@@ -275,7 +282,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
 
   // Returns only with an error, and reports a permanent one through `fail`.
   Task<Status> connect_and_coordinate() {
-    auto array = co_await BlockClient::connect(network_, config_.block_server, timing_.lease);
+    auto array = co_await BlockClient::connect_to_owner(network_, config_.list_block_servers(),
+                                                        timing_.lease);
     if (!array) {
       // Once the address and the key have worked, the same errors come from a restart.
       if (!has_connected_ && (array.error().code == EACCES || array.error().code == EPROTO)) {
@@ -305,6 +313,10 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       co_return tl::unexpected(failure_);
     }
     peers_.set_incarnation(incarnation);
+    TaskScope witness_scope;
+    if (config_.second_block_server) {
+      witness_scope.spawn(standby_witness_.watch_owner(**array, superblock->volume_id));
+    }
     // One mark covers all incarnations, so that it exposes an earlier one.
     co_await marks_.attach_volume(make_public_volume_name(*superblock, /*incarnation=*/0),
                                   incarnation, (*array)->get_boot_id());
@@ -358,6 +370,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   PeerTable peers_;
   MarkKeeper marks_;
   FinalHeartbeatKeeper final_heartbeats_;
+  StandbyWitness standby_witness_;
   Coordinator* coordinator_ = nullptr;
   bool has_connected_ = false;
   bool is_handing_over_ = false;

@@ -17,6 +17,8 @@ enum class MembershipMessage : uint16_t {
   kReplayTicket,
   kReplayResult,
   kFinalHeartbeat,  // To a lock server that has connected: the last Heartbeat of a node.
+  kStandbyQuery,
+  kStandbyReport,
 };
 
 // The settings that must be equal in all processes of a cluster. Addresses are not among them,
@@ -155,6 +157,22 @@ struct ReplayResult {
   Registration registration;
   int64_t error_code = 0;
   uint64_t journal_slot = 0;
+};
+
+// What a standby block server tells the lock servers. Empty in a query of `tandemfs status`.
+struct StandbyQuery {
+  FixedText<128> address;
+  FixedText<384> obstacle;  // Why it cannot take over. Empty if it can.
+};
+
+// A lock server's answer.
+struct StandbyReport {
+  // The time for which it has run since the block server last answered it. -1 if its configuration
+  // has only one address of a block server.
+  int64_t owner_silence_ns = 0;
+  uint64_t volume_id = 0;  // 0 until it has read the volume.
+  HighWaterMark mark;
+  StandbyQuery standby;  // Empty unless a standby has recently sent it.
 };
 
 template <PackedStruct T>

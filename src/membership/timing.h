@@ -34,6 +34,9 @@ struct MembershipTiming {
   Duration refusal_retention = 2 * lease;
   Duration max_reclaim_pause = 5 * lease;
   Duration max_overdue_time = 1800 * lease;  // Of a node without a connection.
+  // The silence of the block server after which its standby takes over.
+  Duration standby_timeout = std::max<Duration>(lease / 2, std::chrono::seconds(1));
+  Duration standby_poll_interval = std::chrono::milliseconds(50);
 };
 
 // The part of a lease that its holder may use. 0.9 < 0.95 / 1.05, so the holder's part ends first

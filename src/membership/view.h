@@ -24,6 +24,10 @@ using ServerMask = uint16_t;
 static_assert(kMaxLockServerCount <= 8 * sizeof(ServerMask));
 constexpr ServerMask get_server_bit(uint32_t server_id) { return 1U << server_id; }
 
+constexpr bool has_majority(ServerMask voters, ServerMask servers) {
+  return 2 * std::popcount<ServerMask>(voters & servers) > std::popcount(voters);
+}
+
 inline std::vector<uint32_t> list_server_ids(ServerMask mask) {
   std::vector<uint32_t> server_ids;
   for (; mask != 0; mask &= mask - 1) {
@@ -44,6 +48,18 @@ struct ClusterConfig {
   ServerMask retired_server_mask = 0;  // Of a lock server: those that are no longer voters.
   ClockMode clock_mode = ClockMode::kStoppable;  // Of a node.
   MachineIdentity machine;                       // Of a node.
+  // Of the second host that sees the device. Either host may be the owner, and the other its
+  // standby.
+  std::optional<Endpoint> second_block_server;
+
+  std::vector<Endpoint> list_block_servers() const {
+    return second_block_server ? std::vector{block_server, *second_block_server}
+                               : std::vector{block_server};
+  }
+  std::string format_block_servers() const {
+    return block_server.to_string() +
+           (second_block_server ? " or " + second_block_server->to_string() : "");
+  }
 };
 
 enum class NodeState : uint32_t {

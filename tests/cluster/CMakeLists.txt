@@ -23,6 +23,8 @@ set_source_files_properties(
   PROPERTIES COMPILE_DEFINITIONS
              TANDEMFS_BACKUP_DOCUMENT="${PROJECT_SOURCE_DIR}/docs/repair-and-backup.md")
 set_source_files_properties(
+  standby_test.cc PROPERTIES COMPILE_DEFINITIONS TANDEMFS_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+set_source_files_properties(
   mount_helper_test.cc
   PROPERTIES COMPILE_DEFINITIONS TANDEMFS_PACKAGING_DIRECTORY="${PROJECT_SOURCE_DIR}/packaging")
 set_source_files_properties(

@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "block/storage/reserved_area.h"
-#include "cluster/local_cluster.h"
+#include "cluster/loop_device.h"
 
 namespace tandemfs {
 namespace {
@@ -23,14 +23,7 @@ class FailoverTest : public ClusterTest, public testing::WithParamInterface<int>
     }
     run_checked_command(make_tandemfs_command({"mkfs", lun_path, "--size", "256M"}));
     for (Path& device : devices) {
-      const std::string output =
-          run_checked_command({"losetup", "--find", "--show", "--direct-io=on", "--sector-size",
-                               std::to_string(GetParam()), lun_path})
-              .output;
-      device = output.substr(0, output.find('\n'));
-      // An open descriptor keeps the device's page cache, and defers the detachment to its close.
-      device_descriptors.push_back(open_file(device, O_RDONLY));
-      run_checked_command({"losetup", "--detach", device});
+      device = attach_loop_device(lun_path, GetParam(), device_descriptors);
     }
     select_host(0);
     start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "256M"});

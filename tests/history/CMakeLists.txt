@@ -27,6 +27,12 @@ add_test(NAME history.NodeAndBlockFaults
 set_tests_properties(history.EachFaultType history.FencedSurvivors history.NodeAndBlockFaults
                      PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 
+# Repeated failovers of the block server. The stall of each is in bench/faults.
+add_test(NAME history.Standby
+         COMMAND tandemfs-history run --standby --faults 8 --nodes 3 --rate 250 --fault-types
+                 block-kill,block-term,block-stop,block-partition)
+set_tests_properties(history.Standby PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
+
 # The renames that bypass the kernel's mutex, across a crash and a rejoin.
 set(rename_faults --faults 2 --fault-types node-kill,node-stop --nodes 3 --rate 250)
 add_test(NAME history.IoctlRename COMMAND ${run_history} ${serve_ioctl} ${rename_faults})

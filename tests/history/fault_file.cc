@@ -37,6 +37,9 @@ const char* get_fault_name(FaultKind kind) { return kFaultNames[static_cast<size
 
 std::string format_target(Target target) {
   const std::string_view role = kRoleNames[static_cast<size_t>(target.role)];
+  if (target.role == Target::Role::kBlockServer && target.id != 0) {
+    return fmt::format("{}-{}", role, target.id);
+  }
   return role.ends_with('-') ? fmt::format("{}{}", role, target.id) : std::string(role);
 }
 
@@ -55,7 +58,7 @@ std::string describe_fault(const Fault& fault) {
 Result<std::vector<Fault>> parse_faults(std::istream& input) {
   const std::regex pattern(
       R"(\s*(\d{1,10}(?:\.\d*)?)\s+(\d{1,10}(?:\.\d*)?)\s+(kill|stop|partition|fence|exit|fatal)\s+)"
-      R"((?:(node-|lock-)(\d{1,4})|(block|all))(?:\s+(.*))?)");
+      R"((?:(node-|lock-)(\d{1,4})|(block|all)(?:-1)?)(?:\s+(.*))?)");
   std::vector<Fault> faults;
   std::string line;
   for (size_t line_number = 1; std::getline(input, line); ++line_number) {

@@ -24,7 +24,7 @@ enum class FaultKind {
   kFatalError,
 };
 
-// Written as node-N, lock-N, block or all.
+// Written as node-N, lock-N, block or all. The second host of the block server is block-1.
 struct Target {
   enum class Role { kNode, kLockServer, kBlockServer, kAll };
 

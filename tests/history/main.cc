@@ -69,6 +69,8 @@ void add_driver_options(CLI::App& command, DriverOptions& options) {
   command.add_option("--nodes", options.node_count, "Nodes")->check(CLI::Range(2, 250));
   command.add_option("--lock-servers", options.lock_server_count, "Lock servers")
       ->check(CLI::Range(2, 16));
+  command.add_flag("--standby", options.has_standby,
+                   "Run a standby block server; faults hit the current owner");
   command.add_option("--lease", options.lease_seconds, "Lease in seconds")
       ->check(CLI::Range(0.1, 600.0));
   command.add_option("--flush-latency", options.flush_latency, "Passed to the block server");

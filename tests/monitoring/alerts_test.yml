@@ -8,6 +8,7 @@ tests:
       - {series: 'tandemfs_block_storage_commits_total{instance="block"}', values: 0+60x20}
       - {series: 'tandemfs_block_storage_commits_total{instance="node-0"}', values: 0x20}
       - {series: tandemfs_membership_recovering_nodes, values: 0x20}
+      - {series: tandemfs_membership_is_standby_missing, values: 0x20}
       - {series: tandemfs_membership_lease_expiries_total, values: 3x20}
       - {series: tandemfs_membership_power_fence_failures_total, values: 3x20}
       - {series: tandemfs_fs_data_checksum_errors_total, values: 0x20}
@@ -23,6 +24,7 @@ tests:
       - {series: tandemfs_membership_is_cluster_available, values: 0x20}
       - {series: tandemfs_block_storage_commits_total, values: 60x20}
       - {series: tandemfs_membership_recovering_nodes, values: 1x20}
+      - {series: tandemfs_membership_is_standby_missing, values: 1x20}
       - {series: tandemfs_membership_lease_expiries_total, values: 0+1x20}
       - {series: tandemfs_membership_power_fence_failures_total, values: 0+1x20}
       - {series: tandemfs_fs_data_checksum_errors_total, values: 0+1x20}
@@ -34,7 +36,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{labels: '{}', value: 8}]
+        exp_samples: [{labels: '{}', value: 9}]
   - name: processes that cannot be scraped raise the two alerts of an outage
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

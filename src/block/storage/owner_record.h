@@ -25,7 +25,9 @@ struct OwnerRecord {
   OwnerState state = OwnerState::kReleased;
   // 1 from the takeover of an invalid record until the next start of a block server.
   uint8_t follows_takeover = 0;
-  std::array<uint8_t, 2> padding{};
+  // 1 if the owner is a block server that a standby may replace. Its lease is then shorter.
+  uint8_t accepts_standby = 0;
+  uint8_t padding = 0;
 
   bool operator==(const OwnerRecord&) const = default;
 

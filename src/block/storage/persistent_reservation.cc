@@ -30,7 +30,8 @@ bool is_whole_disk(uint64_t device_number) {
 // This host's registration with one device.
 class Registrant {
  public:
-  static Result<Registrant> create(File& image, const OwnerRecord& local) {
+  // Does not register this host.
+  static Result<Registrant> open_device(File& image, const OwnerRecord& local) {
     if (image.get_kind() != FileKind::kRawDevice || !is_whole_disk(image.get_device_number())) {
       return make_error(EOPNOTSUPP, "it is not a whole SCSI, NVMe or multipath disk");
     }
@@ -38,7 +39,11 @@ class Registrant {
     if (!descriptor) {
       return make_system_error(errno, "cannot open " + image.get_path().string());
     }
-    Registrant registrant(image, std::move(descriptor), compute_reservation_key(local));
+    return Registrant(image, std::move(descriptor), compute_reservation_key(local));
+  }
+
+  static Result<Registrant> create(File& image, const OwnerRecord& local) {
+    Registrant registrant = TRY(open_device(image, local));
     registrant.was_holder_ = registrant.reserve().has_value();
     // If one path is down, device-mapper unregisters all, which would end the reservation.
     if (!registrant.was_holder_) {
@@ -150,6 +155,19 @@ Status preempt_reservation(File& image, const OwnerRecord& local) {
     }
     return registrant.preempt(holder_key);
   }());
+}
+
+Status check_reservation_preemptible(File& image, const OwnerRecord& owner) {
+  const Registrant registrant =
+      TRY(Registrant::open_device(image, OwnerRecord::create_local(image)));
+  // The device's refusal, EIO, shows that the kernel has passed the command on.
+  if (Status status = registrant.reserve(); status || status.error().code != EIO) {
+    return status;
+  }
+  if (TRY(registrant.read_holder_key()) != compute_reservation_key(owner)) {
+    return make_error(ENOENT, "its owner has not reserved it");
+  }
+  return {};
 }
 
 }  // namespace tandemfs

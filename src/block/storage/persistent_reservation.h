@@ -24,4 +24,7 @@ Result<bool> acquire_reservation(File& image, const OwnerRecord& local);
 // cannot identify those commands.
 Status preempt_reservation(File& image, const OwnerRecord& local);
 
+// Fails unless `owner` has reserved the device and this process may preempt it. Changes nothing.
+Status check_reservation_preemptible(File& image, const OwnerRecord& owner);
+
 }  // namespace tandemfs

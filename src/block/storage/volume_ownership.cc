@@ -10,11 +10,11 @@
 namespace tandemfs {
 namespace {
 
-constexpr auto kRenewalInterval = kOwnerLeaseDuration / 8;
-// The excess lets the writes complete that the previous owner has started under its lease.
-constexpr auto kTakeoverDelay = kOwnerLeaseDuration + std::chrono::seconds(1);
-// In a row. Waiting is safe, because the lease expires meanwhile.
-constexpr int kMaxFailedRenewalCount = 20;
+constexpr int kRenewalsPerLease = 8;
+// It follows a fence, which has ended the writes in flight, so the excess only covers clock drift.
+constexpr auto kShortTakeoverDelay = kShortOwnerLeaseDuration * 9 / 8;
+// Of renewals that fail in a row. Waiting is safe, because the lease expires meanwhile.
+constexpr std::chrono::seconds kMaxRenewalFailureDuration(5);
 
 uint64_t read_wall_time_ns() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
@@ -50,7 +50,8 @@ Result<std::optional<uint64_t>> VolumeOwnership::reserve(File& image) {
 }
 
 Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(
-    File& image, ForeignOwnerPolicy policy, const HostFenceFunction& fence_host) {
+    File& image, ForeignOwnerPolicy policy, const HostFenceFunction& fence_host,
+    bool accepts_standby) {
   std::optional<OwnerRecord> previous_record = TRY(read_owner_record(image));
   if (!previous_record) {
     return nullptr;
@@ -69,6 +70,7 @@ Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(
   }
   TRY(acquire_reservation(image, local));
   std::unique_ptr<VolumeOwnership> ownership(new VolumeOwnership(image, *previous_record));
+  ownership->record_.accepts_standby = accepts_standby ? 1 : 0;
   TRY(ownership->replace_previous_owner(policy));
   TRY(ownership->renew_lease());
   ownership->renewal_thread_ =
@@ -108,15 +110,21 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
     return make_error(EBUSY, path + " is in use: another host has just acquired it");
   }
   TRY(write_record(OwnerState::kAcquiring));
-  if (status == OwnerStatus::kAbsent &&
-      TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset)) == record_.token) {
+  const bool is_uncontended =
+      TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset)) == record_.token;
+  if (status == OwnerStatus::kAbsent && is_uncontended) {
     return {};
   }
   // A contender that has seen the previous record, and replaces this one late, must also wait.
   TRY(write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable));
-  spdlog::info("waiting {} ms for the lease of the previous owner of {} to expire",
-               kTakeoverDelay.count(), path);
-  std::this_thread::sleep_for(kTakeoverDelay);
+  // An owner in the state kAcquiring may still be waiting for a longer lease.
+  const bool is_lease_short =
+      status == OwnerStatus::kForeign && is_uncontended && previous_record_.is_valid() &&
+      previous_record_.state == OwnerState::kOwned && previous_record_.accepts_standby != 0;
+  const std::chrono::milliseconds delay = is_lease_short ? kShortTakeoverDelay : kTakeoverDelay;
+  spdlog::info("waiting {} ms for the lease of the previous owner of {} to expire", delay.count(),
+               path);
+  std::this_thread::sleep_for(delay);
   return {};
 }
 
@@ -177,7 +185,7 @@ Status VolumeOwnership::check_record() const {
 Status VolumeOwnership::renew_lease() {
   const Instant start_time = WriteLease::read_clock();
   TRY(check_record());
-  lease_.extend(start_time + kOwnerLeaseDuration);
+  lease_.extend(start_time + get_lease_duration());
   return {};
 }
 
@@ -186,12 +194,14 @@ void VolumeOwnership::run_renewals(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_requested;
+  const Duration interval = get_lease_duration() / kRenewalsPerLease;
   int failure_count = 0;
-  while (!stop_requested.wait_for(lock, stop_token, kRenewalInterval,
+  while (!stop_requested.wait_for(lock, stop_token, interval,
                                   [&] { return stop_token.stop_requested(); })) {
     if (const Status status = renew_lease()) {
       failure_count = 0;
-    } else if (status.error().code == EBUSY || ++failure_count == kMaxFailedRenewalCount) {
+    } else if (status.error().code == EBUSY ||
+               ++failure_count * interval >= kMaxRenewalFailureDuration) {
       lease_.revoke(status.error());
       return;
     } else if (failure_count == 1) {

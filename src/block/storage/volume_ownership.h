@@ -3,9 +3,9 @@
 // Mutual exclusion between hosts that share a volume, by direct reads and writes of two sectors.
 //
 // The owner reads the owner record periodically. A read that finds its own record extends its
-// lease to kOwnerLeaseDuration after the start of that read. It writes and acknowledges only under
-// the lease. Whoever replaces the record of an owner that may be running waits for longer than
-// that, and then checks that the record is still its own.
+// lease, counted from the start of that read. It writes and acknowledges only under the lease.
+// Whoever replaces the record of an owner that may be running waits for longer than the lease, and
+// then checks that the record is still its own.
 //
 // No wait is needed if the previous owner is absent, unless two processes acquire at once. They
 // detect that as in Lamport's fast mutual exclusion: each writes its token to the claim sector,
@@ -13,6 +13,7 @@
 //
 // The lease binds only a process whose clock runs. A takeover therefore first fences the owner's
 // host (host_fence.h), and every owner holds the device's reservation, if it has one.
+// model/ownership.pml verifies the takeover.
 
 #include <thread>
 
@@ -22,8 +23,12 @@
 
 namespace tandemfs {
 
-// Part of the on-disk protocol: all hosts must use the same value.
+// Part of the on-disk protocol: all hosts must use the same values.
 inline constexpr std::chrono::milliseconds kOwnerLeaseDuration(2000);
+// Of an owner whose record has accepts_standby. Callers wait for it in a failover.
+inline constexpr std::chrono::milliseconds kShortOwnerLeaseDuration(400);
+// The excess lets the writes complete that the previous owner has started under its lease.
+inline constexpr auto kTakeoverDelay = kOwnerLeaseDuration + std::chrono::seconds(1);
 
 enum class ForeignOwnerPolicy : uint8_t { kRefuse, kTakeOver };
 
@@ -34,7 +39,7 @@ class VolumeOwnership final : public FenceStore {
   // kTakeOver fails with EBUSY, and changes nothing, unless `fence_previous_owner` succeeds.
   static Result<std::unique_ptr<VolumeOwnership>> acquire(
       File& image, ForeignOwnerPolicy policy = ForeignOwnerPolicy::kRefuse,
-      const HostFenceFunction& fence_host = {});
+      const HostFenceFunction& fence_host = {}, bool accepts_standby = false);
 
   // Takes only the device's reservation, for a later `acquire` by a process that lacks the
   // privilege. Returns its key, or nullopt if there is no volume or no reservation.
@@ -70,6 +75,9 @@ class VolumeOwnership final : public FenceStore {
   Status replace_previous_owner(ForeignOwnerPolicy policy);
   Status write_record(OwnerState state);
   Status write_final_record(const OwnerRecord& record);
+  Duration get_lease_duration() const {
+    return record_.accepts_standby != 0 ? kShortOwnerLeaseDuration : kOwnerLeaseDuration;
+  }
   Status renew_lease();
   void run_renewals(const std::stop_token& stop_token);
 

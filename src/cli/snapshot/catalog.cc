@@ -44,8 +44,8 @@ Status validate_name(const std::string& name) {
 Task<Result<uint64_t>> capture_with_held_writes(EventLoop& loop, const ClusterConfig& cluster,
                                                 Task<Status> capture) {
   const Duration timeout = std::min<Duration>(kMaxWriteHold, cluster.lease / 2);
-  const auto client =
-      CO_TRY(co_await BlockClient::connect(loop, cluster.block_server, kServerTimeout));
+  const auto client = CO_TRY(
+      co_await BlockClient::connect_to_owner(loop, cluster.list_block_servers(), kServerTimeout));
   CO_TRY(co_await client->hold_writes(timeout));
   const std::optional<Status> status = co_await run_with_timeout(std::move(capture), timeout);
   const bool was_held = CO_TRY(co_await client->release_writes());

@@ -8,6 +8,7 @@
 #include "lock/status.h"
 #include "membership/peer_table.h"
 #include "membership/recovery_history.h"
+#include "membership/standby_monitor.h"
 #include "membership/timing.h"
 
 namespace tandemfs {
@@ -215,10 +216,13 @@ Task<> locate_locks(BlockDevice& device, const Superblock& superblock,
   }
 }
 
-// Adds the fields "space" and "recoveries" to `report`, and the locations to `locks`.
-Task<Status> inspect_volume(Network& network, Endpoint block_server, Json& report,
+// Adds the fields "block_server", "space" and "recoveries" to `report`, and the locations to
+// `locks`.
+Task<Status> inspect_volume(Network& network, const ClusterConfig& config, Json& report,
                             std::vector<ContendedLock>& locks) {
-  const auto device = CO_TRY(co_await BlockClient::connect(network, block_server, kQueryTimeout));
+  const auto device = CO_TRY(
+      co_await BlockClient::connect_to_owner(network, config.list_block_servers(), kQueryTimeout));
+  report["block_server"] = device->get_endpoint().to_string();
   const Superblock superblock = CO_TRY(co_await read_superblock(*device));
   const VolumeStatistics space = CO_TRY(co_await read_volume_statistics(*device, superblock));
   report["space"] = {{"total_bytes", space.total_bytes},
@@ -237,6 +241,24 @@ Task<Status> inspect_volume(Network& network, Endpoint block_server, Json& repor
   }
   // The block server's cache answers reads even if its disk takes no writes.
   co_return co_await device->flush();
+}
+
+// Null unless a lock server has recently heard from a standby.
+Task<Json> describe_standby(Network& network, const ClusterConfig& config,
+                            const std::vector<Reply>& replies) {
+  for (size_t id = 0; id < replies.size(); ++id) {
+    if (!replies[id]) {
+      continue;
+    }
+    const auto standby =
+        co_await run_with_timeout(query_standby(network, config.lock_servers[id]), kQueryTimeout);
+    if (standby && *standby && !(*standby)->address.to_string().empty()) {
+      const std::string obstacle = (*standby)->obstacle.to_string();
+      co_return Json{{"address", (*standby)->address.to_string()},
+                     {"obstacle", obstacle.empty() ? Json() : Json(obstacle)}};
+    }
+  }
+  co_return Json();
 }
 
 }  // namespace
@@ -258,11 +280,14 @@ Task<Result<StatusReport>> collect_status_report(Network& network, const Cluster
     report["lock_servers"].push_back(
         describe_lock_server(id, config.lock_servers[id], replies[id], view));
   }
+  if (config.second_block_server) {
+    report["standby"] = co_await describe_standby(network, config, replies);
+  }
   std::vector<ContendedLock> locks = select_contended_locks(replies);
   if (!config.block_server.host.empty()) {
     // The client pings, so it would wait indefinitely for a live server with a stalled disk.
     const Status status =
-        (co_await run_with_timeout(inspect_volume(network, config.block_server, report, locks),
+        (co_await run_with_timeout(inspect_volume(network, config, report, locks),
                                    3 * kQueryTimeout))
             .value_or(make_error(ETIMEDOUT, "the block server's disk does not answer"));
     if (!status) {

@@ -49,6 +49,16 @@ void print_space(const Json& space) {
              space["used_inodes"].dump());
 }
 
+std::string format_standby(const Json& standby) {
+  if (standby.is_null()) {
+    return "none is running";
+  }
+  return format_cell(standby, "address") +
+         (standby["obstacle"].is_null()
+              ? ", ready"
+              : ", cannot take over: " + format_cell(standby, "obstacle"));
+}
+
 }  // namespace
 
 void print_status_report(const StatusReport& report) {
@@ -58,6 +68,10 @@ void print_status_report(const StatusReport& report) {
     fmt::print("epoch {}, coordinator: lock server {}{}\n", report["epoch"].dump(),
                report["coordinator"].dump(),
                report["is_replaying_all_journals"] ? ", replaying all journals" : "");
+  }
+  if (report.contains("standby")) {
+    fmt::print("block server: {}\nstandby: {}\n", format_cell(report, "block_server"),
+               format_standby(report["standby"]));
   }
   if (report.contains("space")) {
     print_space(report["space"]);

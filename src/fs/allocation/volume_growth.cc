@@ -214,8 +214,8 @@ class VolumeGrower {
 
 Task<Result<Superblock>> grow_volume(Network& network, const ClusterConfig& config,
                                      uint64_t device_bytes) {
-  const std::unique_ptr<BlockClient> device =
-      CO_TRY(co_await BlockClient::connect(network, config.block_server, 5 * kServerTimeout));
+  const std::unique_ptr<BlockClient> device = CO_TRY(co_await BlockClient::connect_to_owner(
+      network, config.list_block_servers(), 5 * kServerTimeout));
   VolumeGrower grower(network, config, *device);
   co_return co_await grower.grow(device_bytes);
 }

@@ -26,7 +26,7 @@ void BulkConnection::close() {
 }
 
 Task<> BulkConnection::run_connection() {
-  auto device = co_await BlockClient::connect(network_, endpoint_, timeout_);
+  auto device = co_await BlockClient::connect_to_owner(network_, endpoints_, timeout_);
   Status status = device ? Status() : tl::unexpected(device.error());
   if (status) {
     status = co_await (*device)->register_writer(admission_);

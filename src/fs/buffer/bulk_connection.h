@@ -10,10 +10,10 @@ namespace tandemfs {
 
 class BulkConnection {
  public:
-  BulkConnection(Network& network, Endpoint endpoint, Duration timeout, Registration admission,
-                 BlockClient& main_device)
+  BulkConnection(Network& network, std::vector<Endpoint> endpoints, Duration timeout,
+                 Registration admission, BlockClient& main_device)
       : network_(network),
-        endpoint_(std::move(endpoint)),
+        endpoints_(std::move(endpoints)),
         timeout_(timeout),
         admission_(admission),
         main_device_(main_device) {}
@@ -26,7 +26,7 @@ class BulkConnection {
   Task<> run_connection();
 
   Network& network_;
-  Endpoint endpoint_;
+  std::vector<Endpoint> endpoints_;
   Duration timeout_;
   Registration admission_;
   BlockClient& main_device_;

@@ -31,8 +31,8 @@ struct BufferContext {
       : options(mount_options),
         superblock(volume_superblock),
         device(std::move(block_client)),
-        bulk_connection(network, options.cluster.block_server, options.cluster.lease * 3 / 4,
-                        admission, *device) {}
+        bulk_connection(network, options.cluster.list_block_servers(),
+                        options.cluster.lease * 3 / 4, admission, *device) {}
   ~BufferContext() = default;
 };
 

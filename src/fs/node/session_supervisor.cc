@@ -115,8 +115,8 @@ Task<> SessionSupervisor::record_unmount_between_sessions() {
 Task<Status> SessionSupervisor::record_unmount() {
   const ClusterConfig& cluster = node_.options.cluster;
   const Registration admission = last_admission_;
-  const std::unique_ptr<BlockClient> device =
-      CO_TRY(co_await BlockClient::connect(network_, cluster.block_server, cluster.lease * 3 / 4));
+  const std::unique_ptr<BlockClient> device = CO_TRY(co_await BlockClient::connect_to_owner(
+      network_, cluster.list_block_servers(), cluster.lease * 3 / 4));
   CO_TRY(co_await device->register_writer(admission));
   const uint64_t address = node_.superblock.get_journal_header_address(admission.slot);
   // The ended session's write of the header may still be in flight.
@@ -238,8 +238,8 @@ Task<Result<std::unique_ptr<BlockClient>>> SessionSupervisor::connect_to_array()
   const ClusterConfig& cluster = node_.options.cluster;
   const bool is_first_contact = !node_.membership && !previous_tail_;
   for (Instant log_time = get_time() + cluster.lease;; co_await sleep_for(cluster.lease / 40)) {
-    auto device =
-        co_await BlockClient::connect(network_, cluster.block_server, cluster.lease * 3 / 4);
+    auto device = co_await BlockClient::connect_to_owner(network_, cluster.list_block_servers(),
+                                                         cluster.lease * 3 / 4);
     const Result<Superblock> superblock =
         device ? co_await read_verified_superblock(**device) : tl::unexpected(device.error());
     if (superblock) {
@@ -254,7 +254,7 @@ Task<Result<std::unique_ptr<BlockClient>>> SessionSupervisor::connect_to_array()
     }
     if (get_time() >= log_time) {
       spdlog::warn("node {} is waiting for the block server at {}: {}", node_.options.node_id,
-                   cluster.block_server.to_string(), error.to_string());
+                   cluster.format_block_servers(), error.to_string());
       log_time = get_time() + 5 * cluster.lease;
     }
   }

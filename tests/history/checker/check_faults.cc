@@ -210,10 +210,13 @@ class FaultChecker {
         fmt::format("stall {:5.2f} s {} {}", convert_to_seconds(longest_stall),
                     is_isolated ? "isolated  " : "concurrent", describe_fault(fault));
     verdict_.stall_lines.push_back(line);
-    if (is_isolated && has_survivors) {
+    if (is_isolated &&
+        (has_survivors || (role == Target::Role::kBlockServer && options_.has_standby))) {
       uint64_t& maximum = verdict_.counts[fmt::format(
           "ms longest survivor stall, isolated {} of a {}", get_fault_name(fault.kind),
-          role == Target::Role::kNode ? "node" : "lock server")];
+          role == Target::Role::kNode ? "node"
+          : has_survivors             ? "lock server"
+                                      : "block server")];
       maximum = std::max<uint64_t>(maximum, longest_stall / kMillisecond);
       if (options_.max_stall != 0 && longest_stall > options_.max_stall) {
         verdict_.add_violation("stall", line + "\n    " + describe_operation(*longest));

@@ -17,6 +17,7 @@ struct CheckOptions {
   Time fence_delay = 2 * kSecond;
   // If not 0, the limit on a survivor's stall in an isolated fault of a node or lock server.
   Time max_stall = 0;
+  bool has_standby = false;  // Whether max_stall also applies to faults of the block server.
   // Disjoint intervals in which the machine itself was delayed. No stall includes them.
   std::vector<std::pair<Time, Time>> host_delays;
 };

@@ -16,6 +16,13 @@ namespace {
 using Role = Target::Role;
 
 constexpr Target kBlockServer{Role::kBlockServer};
+constexpr Target kSecondBlockServer{Role::kBlockServer, 1};
+// Powers off the host whose files start with $0. A paused process has no write in flight, and is
+// left to its lease, so that it can resume beside its successor.
+constexpr std::string_view kFenceScript =
+    R"(touch "$0.fenced"; read -r pid <"$0.pid" || exit 0; )"
+    R"(grep -qs '^State:.T' /proc/$pid/status || { kill -KILL $pid; )"
+    R"(while grep -qs '^State:.[^Z]' /proc/$pid/task/*/status; do sleep 0.01; done; })";
 // Between these lines of a log, one process of a node may report the death of another.
 constexpr std::string_view kKillMarker = "the driver kills this daemon";
 constexpr std::string_view kStartMarker = "the driver starts this daemon";
@@ -38,6 +45,9 @@ bool is_unexpected_log_line(std::string_view line) {
 
 std::vector<Target> list_hosts(const DriverOptions& options) {
   std::vector<Target> hosts = {kBlockServer};
+  if (options.has_standby) {
+    hosts.push_back(kSecondBlockServer);
+  }
   for (uint32_t id = 0; id < options.lock_server_count; ++id) {
     hosts.push_back({Role::kLockServer, id});
   }
@@ -79,9 +89,11 @@ Status Cluster::create_volume() {
   std::ofstream(get_config_path()) << fmt::format(
       "key_file = \"cluster.key\"\nblock_server = {}\nlock_servers = [{}]\nlease = \"{}ms\"\n"
       "flush_latency = {:?}\n{}\n",
-      format_quoted_endpoint(kBlockServer), fmt::join(lock_servers, ", "),
-      std::llround(options_.lease_seconds * 1000), options_.flush_latency,
-      fmt::join(options_.settings, "\n"));
+      options_.has_standby ? fmt::format("[{}, {}]", format_quoted_endpoint(kBlockServer),
+                                         format_quoted_endpoint(kSecondBlockServer))
+                           : format_quoted_endpoint(kBlockServer),
+      fmt::join(lock_servers, ", "), std::llround(options_.lease_seconds * 1000),
+      options_.flush_latency, fmt::join(options_.settings, "\n"));
   TRY(run_tool({"keygen", options_.directory / "cluster.key"}, 60 * kSecond));
   std::vector<std::string> mkfs = {"mkfs",    get_image_path(),
                                    "--size",  options_.volume_size,
@@ -89,14 +101,65 @@ Status Cluster::create_volume() {
   if (!options_.journal_size.empty()) {
     mkfs.insert(mkfs.end(), {"--journal-size", options_.journal_size});
   }
-  return run_tool(mkfs, 60 * kSecond);
+  TRY(run_tool(mkfs, 60 * kSecond));
+  return options_.has_standby ? attach_loop_devices() : Status();
+}
+
+Status Cluster::attach_loop_devices() {
+  for (const Target host : {kBlockServer, kSecondBlockServer}) {
+    const std::string output_path = get_host_path(host, ".device");
+    TRY(run_command(
+        {{"losetup", "--find", "--show", "--direct-io=on", get_image_path()}, output_path}));
+    std::ifstream(output_path) >> device_paths_.emplace_back();
+    // The open descriptor defers the detachment to its close.
+    device_descriptors_.emplace_back(::open(device_paths_.back().c_str(), O_RDONLY | O_CLOEXEC));
+    TRY(run_command({{"losetup", "--detach", device_paths_.back()}, output_path}));
+  }
+  return {};
+}
+
+bool Cluster::consume_host_fence(Target host) const {
+  return std::filesystem::remove(get_host_path(host, ".fenced"));
+}
+
+std::map<uint64_t, Target> Cluster::read_boots() const {
+  constexpr std::string_view kMarker = " with boot id ";
+  std::map<uint64_t, Target> boots;
+  for (const Target host : {kBlockServer, kSecondBlockServer}) {
+    std::ifstream log(get_log_path(format_target(host)));
+    for (std::string line; std::getline(log, line);) {
+      if (const size_t offset = line.find(kMarker); offset != std::string::npos) {
+        boots[std::stoull(line.substr(offset + kMarker.size()))] = host;
+      }
+    }
+  }
+  return boots;
+}
+
+Target Cluster::find_owner() const {
+  const std::map<uint64_t, Target> boots = read_boots();
+  return boots.empty() ? kBlockServer : boots.rbegin()->second;
+}
+
+uint64_t Cluster::count_failovers() const {
+  uint64_t failover_count = 0;
+  std::optional<Target> previous_host;
+  for (const auto& [boot_id, host] : read_boots()) {
+    failover_count += std::exchange(previous_host, host).value_or(host) != host ? 1 : 0;
+  }
+  return failover_count;
 }
 
 void Cluster::start_daemon(Target target) {
   for (const Target host : expand_target(target)) {
     const std::string id = std::to_string(host.id);
     std::vector<std::string> arguments = {"block-server", get_image_path()};
-    if (host.role == Role::kLockServer) {
+    const bool is_standby = host.role == Role::kBlockServer && options_.has_standby;
+    if (is_standby) {
+      arguments = {"block-server", device_paths_[host.id], "--standby",
+                   fmt::format("--standby-fence-command=/bin/sh,-c,{},{}", kFenceScript,
+                               get_host_path({host.role, 1 - host.id}, ""))};
+    } else if (host.role == Role::kLockServer) {
       arguments = {"lock-server", "--id", id, "--state-directory", options_.directory};
     } else if (host.role == Role::kNode) {
       arguments = {"mount", "--id", id, get_mount_point(host.id)};
@@ -110,6 +173,9 @@ void Cluster::start_daemon(Target target) {
     log_offsets_[host] = log.tellp();
     daemons_.try_emplace(
         host, Command{arguments, get_log_path(format_target(host)), network_->get_namespace(host)});
+    if (is_standby) {
+      std::ofstream(get_host_path(host, ".pid")) << daemons_.at(host).get_id() << '\n';
+    }
   }
 }
 
@@ -119,6 +185,7 @@ void Cluster::kill_daemon(Target target) {
   }
   signal_daemon(target, SIGKILL);
   for (const Target host : expand_target(target)) {
+    std::filesystem::remove(get_host_path(host, ".pid"));
     daemons_.erase(host);
     stopping_hosts_.erase(host);
   }
@@ -143,6 +210,9 @@ std::map<Target, int> Cluster::reap_exited_daemons() {
     const auto exit_code = daemon.poll_exit_code();
     if (exit_code && !(exit_code == 0 && stopping_hosts_.contains(host))) {
       exit_codes[host] = *exit_code;
+    }
+    if (exit_code) {
+      std::filesystem::remove(get_host_path(host, ".pid"));
     }
   }
   std::erase_if(daemons_, [&](const auto& entry) { return exit_codes.contains(entry.first); });
@@ -210,7 +280,11 @@ Status Cluster::run_tool(std::vector<std::string> arguments, Time timeout) const
   return run_command({arguments, log_path, network_->get_namespace(kBlockServer)}, timeout);
 }
 
-Status Cluster::run_fsck() const { return run_tool({"fsck", get_image_path()}, 600 * kSecond); }
+Status Cluster::run_fsck() const {
+  return run_tool(
+      {"fsck", options_.has_standby ? device_paths_[find_owner().id] : get_image_path()},
+      600 * kSecond);
+}
 
 void Cluster::log_status() const {
   std::ignore = run_tool({"status", "--config", get_config_path()}, 10 * kSecond);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "base/file_descriptor.h"
 #include "history/driver/network.h"
 #include "history/driver/options.h"
 #include "history/driver/process.h"
@@ -35,6 +36,11 @@ class Cluster {
   // Returns each daemon that has exited without kill_daemon, with its exit code, and forgets it.
   std::map<Target, int> reap_exited_daemons();
   bool has_exited(Target host);
+  // Whether the standby has fenced the host since the previous call for it.
+  bool consume_host_fence(Target host) const;
+  // The host of the block server that has served last.
+  Target find_owner() const;
+  uint64_t count_failovers() const;
   // Whether the host's most recent process has logged a critical error.
   bool has_logged_critical_error(Target host) const;
   // Returns the sanitizers' reports, and the logged errors that no injected fault can explain.
@@ -56,12 +62,20 @@ class Cluster {
   uint64_t read_node_counter(const std::string& name) const;
 
  private:
+  Status attach_loop_devices();
+  // The boot id and the host of each start of a block server.
+  std::map<uint64_t, Target> read_boots() const;
+  std::string get_host_path(Target host, const std::string& extension) const {
+    return options_.directory / (format_target(host) + extension);
+  }
   std::vector<Target> expand_target(Target target) const;
   std::string get_config_path() const { return options_.directory / "cluster.toml"; }
   std::string get_image_path() const { return options_.directory / "disk.img"; }
 
   const DriverOptions& options_;
   std::unique_ptr<PrivateNetwork> network_;
+  std::vector<std::string> device_paths_;  // By the id of a block server's host, with a standby.
+  std::vector<FileDescriptor> device_descriptors_;
   std::map<Target, Process> daemons_;
   // Where the output of each host's most recent process starts in its log.
   std::map<Target, std::streamoff> log_offsets_;

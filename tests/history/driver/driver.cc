@@ -107,7 +107,9 @@ class FaultDriver {
       const Fault exit{now, now, is_fatal_error ? FaultKind::kFatalError : FaultKind::kExit, host,
                        fmt::format("with code {}", exit_code)};
       fmt::print(stderr, "{}\n", describe_fault(exit));
-      write_fault(exit);
+      if (!cluster_.consume_host_fence(host)) {
+        write_fault(exit);
+      }
       sleep_for(100 * kMillisecond);
       cluster_.start_daemon(host);
     }
@@ -183,7 +185,21 @@ class FaultDriver {
     }
   }
 
+  // In a plan, the block server with id 0 is the owner.
+  void select_owner(PlannedFault& fault) const {
+    const uint32_t owner_id = cluster_.find_owner().id;
+    const auto translate = [&](Target& host) {
+      host.id ^= host.role == Role::kBlockServer ? owner_id : 0;
+    };
+    translate(fault.target);
+    for (auto& [sender, receiver] : fault.blocked_links) {
+      translate(sender);
+      translate(receiver);
+    }
+  }
+
   Status start_fault(PlannedFault& fault) {
+    select_owner(fault);
     if (fault.target.role == Role::kNode && fault.kind != FaultKind::kPartition) {
       wait_for_record(fault.target.id,
                       fault.follows_unsynced_change ? is_just_returned_change : is_running_rename);
@@ -325,6 +341,7 @@ class FaultDriver {
     }
     CheckOptions check_options = options_.check;
     check_options.fence_delay = convert_from_seconds(options_.lease_seconds);
+    check_options.has_standby = options_.has_standby;
     check_options.host_delays = host_delays_;
     Verdict verdict = check_history(TRY(load_history(log_paths, get_fault_path(), check_options)));
     verdict.violations.insert(verdict.violations.end(), violations_.begin(), violations_.end());
@@ -334,6 +351,9 @@ class FaultDriver {
       if (!is_expected_majority_error(line, faults, check_options.fence_delay)) {
         verdict.add_violation("log", line);
       }
+    }
+    if (options_.has_standby && (verdict.counts["failovers"] = cluster_.count_failovers()) == 0) {
+      verdict.add_violation("coverage", "the standby has never taken over");
     }
     for (const std::string& name : options_.required_counters) {
       const uint64_t value = cluster_.read_node_counter(name);

@@ -20,7 +20,7 @@ struct FaultType {
   bool is_planned_stop = false;
 };
 
-constexpr std::array<FaultType, 12> kFaultTypes = {{
+constexpr std::array<FaultType, 13> kFaultTypes = {{
     {"node-kill", Role::kNode, FaultKind::kKill, 7},
     {"node-stop", Role::kNode, FaultKind::kStop, 4},
     {"node-partition", Role::kNode, FaultKind::kPartition, 6},
@@ -32,6 +32,7 @@ constexpr std::array<FaultType, 12> kFaultTypes = {{
     {"block-kill", Role::kBlockServer, FaultKind::kKill, 2},
     {"block-term", Role::kBlockServer, FaultKind::kKill, 2, true},
     {"block-stop", Role::kBlockServer, FaultKind::kStop, 1},
+    {"block-partition", Role::kBlockServer, FaultKind::kPartition, 3},
     {"all-kill", Role::kAll, FaultKind::kKill, 1},
 }};
 
@@ -40,7 +41,10 @@ class FaultPlanner {
   explicit FaultPlanner(const DriverOptions& options)
       : options_(options), hosts_(list_hosts(options)), random_(options.recorder.seed) {
     for (const FaultType& type : kFaultTypes) {
-      if (options.fault_types.empty() || std::ranges::count(options.fault_types, type.name) > 0) {
+      const bool is_default = options.has_standby || type.role != Role::kBlockServer ||
+                              type.kind != FaultKind::kPartition;
+      if (options.fault_types.empty() ? is_default
+                                      : std::ranges::count(options.fault_types, type.name) > 0) {
         weighted_types_.insert(weighted_types_.end(), type.weight, &type);
       }
     }
@@ -95,6 +99,9 @@ class FaultPlanner {
     const auto [minimum, maximum] = kLeaseRanges[draw_below(kLeaseRanges.size())];
     PlannedFault fault{{start, start + draw_leases(minimum, maximum), type.kind, {type.role}}};
     fault.target.id = draw_below(std::max<size_t>(host_count, 1));
+    if (type.role == Role::kBlockServer) {
+      fault.target.id = 0;
+    }
     fault.is_planned_stop = type.is_planned_stop;
     fault.detail = type.is_planned_stop ? kPlannedStopDetail : "";
     // A node that resumes behind a partition has only its own clock to tell that its lease is over.
@@ -120,7 +127,9 @@ class FaultPlanner {
         fault.target.role == Role::kNode
             ? PeerSet{format_target(lock_server), [&](Target host) { return host == lock_server; }}
             : PeerSet{"nodes", select_role(Role::kNode)}};
-    const auto& [peer_name, is_peer] = peer_sets[draw_below(peer_sets.size())];
+    // No standby replaces an owner that only the nodes cannot reach.
+    const size_t set_count = peer_sets.size() - (fault.target.role == Role::kBlockServer ? 1 : 0);
+    const auto& [peer_name, is_peer] = peer_sets[draw_below(set_count)];
     constexpr std::array kDirections = {"to", "from", "to and from", "to and from"};
     const size_t direction = draw_below(kDirections.size());
     fault.detail = fmt::format("drop {} {}", kDirections[direction], peer_name);

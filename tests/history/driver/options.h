@@ -17,6 +17,8 @@ struct DriverOptions {
   std::filesystem::path directory;
   uint32_t node_count = 4;
   uint32_t lock_server_count = 3;
+  // Runs the block server on two hosts, each with a loop device of the image.
+  bool has_standby = false;
   double lease_seconds = 2;
   std::string flush_latency = "1ms";
   std::vector<std::string> settings;

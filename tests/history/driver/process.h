@@ -27,6 +27,7 @@ class Process {
   Process& operator=(const Process&) = delete;
   ~Process();
 
+  pid_t get_id() const { return pid_; }
   void send_signal(int signal_number);
   // Returns the exit code, or 128 plus the fatal signal, once the process has ended.
   std::optional<int> poll_exit_code();

@@ -573,7 +573,8 @@ TEST_F(ImageServerTest, SigtermStopsCleanly) {
     Writer(options.key, endpoint, 0).write(kDataOffset, ones, Durability::kVolatile);
     std::raise(SIGTERM);
   };
-  EXPECT_TRUE(run_block_server(options));
+  EventLoop server_loop(options.key);
+  EXPECT_TRUE(run_block_server(server_loop, options));
   EXPECT_FALSE(fs::exists(log_path));
   EXPECT_EQ(read_file(image_path, kDataOffset, kBlockBytes), ones);
 }

@@ -88,6 +88,22 @@ TEST_F(VolumeOwnershipTest, RebootedHostWaitsForTheLeaseAndKeepsTheBootId) {
   EXPECT_GT(WriteLease::read_clock() - start_time, kOwnerLeaseDuration);
 }
 
+TEST_F(VolumeOwnershipTest, TakeoverWaitsForTheLeaseThatTheRecordStates) {
+  for (const auto& [state, accepts_standby, min_duration] :
+       {std::tuple(OwnerState::kOwned, 1, kShortOwnerLeaseDuration),
+        std::tuple(OwnerState::kOwned, 0, kOwnerLeaseDuration),
+        std::tuple(OwnerState::kAcquiring, 1, kOwnerLeaseDuration)}) {
+    OwnerRecord record = create_record(state, [](OwnerRecord& other) { other.device_number = 1; });
+    record.accepts_standby = accepts_standby;
+    record.update_checksum();
+    write_record(record);
+    const Instant start_time = WriteLease::read_clock();
+    EXPECT_TRUE(VolumeOwnership::acquire(image, ForeignOwnerPolicy::kTakeOver,
+                                         [](const std::string&) { return Status(); }));
+    EXPECT_GT(WriteLease::read_clock() - start_time, min_duration);
+  }
+}
+
 TEST_F(VolumeOwnershipTest, ContenderThatWritesTheRecordFirstWins) {
   const OwnerRecord record = create_foreign_record();
   inject_write(1, kOwnerRecordOffset, record);

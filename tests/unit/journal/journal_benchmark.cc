@@ -180,7 +180,10 @@ void run_benchmark(const std::filesystem::path& image_path) {
       .on_listening = [&](const Endpoint& bound) { endpoint.set_value(bound); }};
   EventLoop loop(options.key);
   loop.run(time_mkfs(image_path));
-  const std::jthread server([&] { CHECK(run_block_server(options)); });
+  const std::jthread server([&] {
+    EventLoop server_loop(options.key);
+    CHECK(run_block_server(server_loop, options));
+  });
   loop.run(run_client(loop, endpoint.get_future().get(), options.key));
   CHECK(std::raise(SIGTERM) == 0);
 }

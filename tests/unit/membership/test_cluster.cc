@@ -74,8 +74,8 @@ SimulatedProcess& TestCluster::create_process(const std::string& host) {
              .cluster_key = cluster_key});
 }
 
-void TestCluster::start_array() {
-  array_ = &create_process(kArrayHost);
+void TestCluster::start_array(const std::string& host) {
+  array_ = &create_process(host);
   array_->spawn(run_array(*array_));
 }
 
@@ -118,7 +118,7 @@ Task<> TestCluster::run_array(SimulatedProcess& process) {
   const auto server =
       BlockServer::create(disk, fence_store_, {.flush_latency = std::chrono::milliseconds(1)})
           .value();
-  const auto listener = process.listen({kArrayHost, kPort}).value();
+  const auto listener = process.listen({process.get_host(), kPort}).value();
   co_await server->serve_listener(*listener);
 }
 
@@ -155,7 +155,8 @@ Task<> TestCluster::run_node(TestNode& node, ClusterConfig node_config) {
 Task<> TestCluster::run_admission(TestNode& node, Duration lease) {
   using enum JournalMarker::Kind;
   const Registration admission = *node.admission;
-  const auto device = co_await BlockClient::connect(*node.process, config.block_server, lease / 2);
+  const auto device =
+      co_await BlockClient::connect_to_owner(*node.process, config.list_block_servers(), lease / 2);
   if (!device || !co_await (*device)->register_writer(admission)) {
     co_return;
   }

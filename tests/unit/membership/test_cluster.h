@@ -55,7 +55,7 @@ class TestCluster {
   static std::string get_server_host(uint32_t id) { return "server" + std::to_string(id); }
 
   // Each creates a new process, with a random clock drift of up to 5%.
-  void start_array();
+  void start_array(const std::string& host = kArrayHost);
   TestServer& start_server(uint32_t server_id, const std::string& host = {});
   TestNode& start_node(uint32_t node_id, const std::string& host = {});
   // Starts the array, all servers and nodes 0 to node_count - 1, and waits until is_stable.

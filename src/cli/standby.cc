@@ -1,0 +1,162 @@
+#include "cli/standby.h"
+
+#include <spdlog/spdlog.h>
+
+#include "block/storage/persistent_reservation.h"
+#include "block/storage/volume_ownership.h"
+#include "cli/daemon.h"
+#include "cli/power_fence_command.h"
+#include "format/incarnation.h"
+#include "membership/standby_monitor.h"
+
+namespace tandemfs {
+namespace {
+
+Result<SharedVolumeState> read_shared_state(File& image) {
+  Bytes bytes(kReservedAreaEnd);
+  TRY(image.read(0, bytes));
+  const ByteSpan head(bytes);
+  const Superblock superblock = TRY(decode_superblock(head.first(kSectorBytes), UINT64_MAX));
+  return SharedVolumeState{
+      .owner = *ByteReader(head.subspan(kOwnerRecordOffset)).read_struct<OwnerRecord>(),
+      .volume_id = superblock.volume_id,
+      .incarnation = decode_incarnation(superblock, head.subspan(kIncarnationOffset, kSectorBytes)),
+      .view_record =
+          decode_view_record(head.subspan(kViewRecordOffset, kBlockBytes), superblock.volume_id)};
+}
+
+Status check_reservation(File& image) {
+  const Result<std::optional<uint64_t>> key = VolumeOwnership::reserve(image);
+  if (!key) {
+    return check_reservation_preemptible(image, TRY(read_shared_state(image)).owner);
+  }
+  return *key ? Status() : make_error(EOPNOTSUPP, "it has none, or this process may not use them");
+}
+
+Status require_fence(const Settings& settings, File& image) {
+  if (!settings.standby_fence_command.empty()) {
+    return validate_power_fence_command(settings.standby_fence_command, "standby_fence_command");
+  }
+  if (const Status status = check_reservation(image); !status) {
+    return make_error(
+        EINVAL,
+        fmt::format(
+            "a standby must be able to fence the other host, and cannot use the persistent "
+            "reservations of {}: {}. Use a whole SCSI, NVMe or multipath disk that has them, "
+            "with CAP_SYS_ADMIN on both hosts, or set standby_fence_command to a program "
+            "that powers a host off or cuts it off from the array",
+            image.get_path().string(), status.error().to_string()));
+  }
+  return {};
+}
+
+// Leaves the record as a killed block server would, so that the next one on this host needs no
+// wait.
+Status acquire_volume(File& image, ForeignOwnerPolicy policy, const HostFenceFunction& fence_host) {
+  TRY(VolumeOwnership::acquire(image, policy, fence_host, /*accepts_standby=*/true));
+  return {};
+}
+
+// Lets run_until_termination_signal start its wait.
+Task<Status> install_signal_handlers() {
+  co_await sleep_for(Duration::zero());
+  co_return Status();
+}
+
+Task<Status> wait_for_takeover(StandbyMonitor& monitor, TakeoverCause& cause) {
+  cause = co_await monitor.wait_for_takeover();
+  co_return Status();
+}
+
+}  // namespace
+
+Result<Endpoint> select_local_address(const ClusterConfig& config) {
+  EventLoop loop(generate_cluster_key());
+  std::string errors;
+  for (const Endpoint& address : config.list_block_servers()) {
+    const auto listener = loop.listen(address);
+    if (listener) {
+      return address;
+    }
+    errors += listener.error().to_string() + "; ";
+  }
+  return make_error(EADDRNOTAVAIL, errors + "list this host in block_server, or give --listen");
+}
+
+Status require_shareable_volume(const Settings& settings, const std::filesystem::path& image_path) {
+  std::error_code error;
+  if (is_regular_file(image_path, error)) {
+    return make_error(EINVAL, fmt::format("block_server has two addresses, which needs a block "
+                                          "device that both hosts see, but {} is a file",
+                                          image_path.string()));
+  }
+  if (settings.durability_mode == DurabilityMode::kIntentLog) {
+    return make_error(EINVAL,
+                      "block_server has two addresses, so durability_mode must be group_sync: the "
+                      "other host cannot read an intent log");
+  }
+  return {};
+}
+
+Result<bool> wait_as_standby(EventLoop& loop, const Settings& settings,
+                             const BlockServerOptions& options) {
+  if (!settings.cluster.second_block_server) {
+    return make_error(EINVAL, "--standby needs the addresses of both hosts in block_server");
+  }
+  TRY(require_lock_servers(settings));
+  // Not kept across attempts: after one failed sync, a File fails all later ones.
+  const auto open_image = [&] { return open_file(options.image_path, FileAccess::kReadWrite); };
+  std::unique_ptr<File> image = TRY(open_image());
+  if (const auto state = read_shared_state(*image); !state) {
+    return make_error(state.error().code,
+                      options.image_path.string() + ": " + state.error().to_string());
+  }
+  TRY(require_fence(settings, *image));
+  bool is_stopping = false;
+  const auto run_until_stopped = [&](Task<Status> task) {
+    const std::optional<Status> result = run_until_termination_signal(loop, std::move(task));
+    is_stopping = !result;
+    return result.value_or(make_error(EINTR));
+  };
+  if (!run_until_stopped(install_signal_handlers())) {
+    return false;
+  }
+  Status status = acquire_volume(*image, ForeignOwnerPolicy::kRefuse, {});
+  const OwnerRecord owner = TRY(read_shared_state(*image)).owner;
+  if (status || classify_owner(owner, OwnerRecord::create_local(*image)) != OwnerStatus::kForeign) {
+    TRY(std::move(status));
+    return true;
+  }
+  spdlog::info("standing by for {}, which is in use on {}", options.image_path.string(),
+               owner.describe_owner());
+  notify_readiness();
+
+  const Scheduler::Activation activation(loop);
+  StandbyMonitor monitor(loop, settings.cluster, options.endpoint,
+                         [&] { return read_shared_state(*image); });
+  HostFenceFunction fence_host;
+  if (!settings.standby_fence_command.empty()) {
+    fence_host = [&](const std::string& host_name) {
+      return run_until_stopped(run_power_fence_command(loop, settings.standby_fence_command,
+                                                       host_name, kHostFenceTimeout));
+    };
+  }
+  for (TakeoverCause cause{};
+       !is_stopping && run_until_stopped(wait_for_takeover(monitor, cause));) {
+    const bool is_released = cause == TakeoverCause::kReleased;
+    spdlog::warn("taking over {}: its owner {}", options.image_path.string(),
+                 is_released ? "has released it" : "does not answer the lock servers");
+    status = acquire_volume(
+        *image, is_released ? ForeignOwnerPolicy::kRefuse : ForeignOwnerPolicy::kTakeOver,
+        fence_host);
+    if (status) {
+      return true;
+    }
+    monitor.report_failed_takeover(status.error());
+    image.reset();
+    image = TRY(open_image());
+  }
+  return false;
+}
+
+}  // namespace tandemfs

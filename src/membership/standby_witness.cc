@@ -1,0 +1,46 @@
+#include "membership/standby_witness.h"
+
+namespace tandemfs {
+
+StandbyWitness::StandbyWitness(const ClusterConfig& config, PeerTable& peers)
+    : expects_standby_(config.second_block_server.has_value()),
+      timing_{config.lease},
+      peers_(peers) {}
+
+Task<> StandbyWitness::watch_owner(BlockClient& owner, uint64_t volume_id) {
+  volume_id_ = volume_id;
+  while (co_await owner.confirm_registration()) {
+    owner_reply_time_ = peers_.get_listening_time();
+    co_await sleep_for(timing_.standby_poll_interval);
+  }
+}
+
+void StandbyWitness::answer_query(Peer& peer, const StandbyQuery& query,
+                                  const HighWaterMark& mark) {
+  const Duration now = peers_.get_listening_time();
+  peer.heartbeat_time = now;
+  if (!query.address.to_string().empty()) {
+    latest_query_ = query;
+    latest_query_time_ = now;
+  }
+  const StandbyReport report{
+      .owner_silence_ns = expects_standby_ ? (now - owner_reply_time_).count() : -1,
+      .volume_id = volume_id_,
+      .mark = mark,
+      .standby = get_recent_query()};
+  send_membership_message(*peer.stream, MembershipMessage::kStandbyReport, report);
+}
+
+bool StandbyWitness::is_standby_missing() {
+  const StandbyQuery query = get_recent_query();
+  return expects_standby_ &&
+         (query.address.to_string().empty() || !query.obstacle.to_string().empty());
+}
+
+StandbyQuery StandbyWitness::get_recent_query() {
+  return peers_.get_listening_time() - latest_query_time_ < timing_.standby_timeout / 2
+             ? latest_query_
+             : StandbyQuery();
+}
+
+}  // namespace tandemfs

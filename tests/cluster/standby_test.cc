@@ -1,0 +1,214 @@
+// Two loop devices on one file stand for two hosts on one LUN. The configuration and the commands
+// are read from docs/standby.md, and the command line of the server from its unit.
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "cluster/loop_device.h"
+#include "known_bugs/fault_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+// Returns the first block in `language` below `heading`.
+std::string read_manual_block(const std::string& heading, const std::string& language) {
+  std::string text = read_file(Path(TANDEMFS_SOURCE_DIRECTORY) / "docs/standby.md");
+  text = text.substr(text.find("## " + heading + "\n"));
+  text = text.substr(text.find("```" + language + "\n") + language.size() + 4);
+  return text.substr(0, text.find("```"));
+}
+
+// Defines systemctl for one host. $1 is the directory of the units, $2 that of the cluster, $3 the
+// name of the process, and $4 holds the options that replace the host's defaults.
+constexpr const char* kServiceManagerScript = R"sh(
+set -e
+PATH=$0:$PATH units=$1 pid_file=$2/run/$3.pid log=$2/log/$3.log options=$4 config=$2/cluster.toml
+tandemfs() { command tandemfs "$@" --config "$config"; }
+systemctl() {
+  for unit; do :; done
+  command_line=$(sed -n 's/^ExecStart=//p' "$units/$unit.service")
+  case $1 in
+    enable | start)
+      setsid $command_line $options </dev/null >>"$log" 2>&1 &
+      echo $! >"$pid_file" ;;
+    disable | stop)
+      pid=$(cat "$pid_file" 2>/dev/null) && kill "$pid" || return 0
+      while grep -qs '^State:.[^Z]' /proc/$pid/task/*/status; do sleep 0.01; done ;;
+  esac
+}
+)sh";
+
+// Records the host's name, and fails until the file is-fence-working exists. It leaves the old
+// owner to its lease, so a test must first kill or pause it.
+constexpr const char* kFenceScript = R"(#!/bin/sh
+cd "$(dirname "$0")" && echo "$1" >>fenced-hosts && test -e is-fence-working
+)";
+
+class StandbyTest : public FaultFixture {
+ protected:
+  void SetUp() override {
+    FaultFixture::SetUp();
+    if (IsSkipped() || try_open("/dev/loop-control", O_RDWR) != 0) {
+      GTEST_SKIP() << "loop devices are unavailable";
+    }
+    run_checked_command(make_tandemfs_command({"mkfs", lun_path, "--size", "256M"}));
+    for (Path& device : devices) {
+      device = attach_loop_device(lun_path, kSectorBytes, device_descriptors);
+    }
+    std::filesystem::create_symlink(devices[0], get_image_path());
+    write_range(open_file(fence_path, O_WRONLY | O_CREAT, 0755), 0, kFenceScript);
+    start_cluster({.node_count = 2, .lock_server_count = 3, .volume_size = "256M"});
+    stop_cluster();
+
+    const Endpoint endpoint = read_cluster_config().block_server;
+    // The host is this cluster's own, and `cluster up` selects higher ports.
+    addresses = {endpoint.to_string(), Endpoint{endpoint.host, 11000}.to_string()};
+    std::string config = read_file(get_config_path());
+    boost::replace_first(config, "block_server =", "# block_server =");
+    config += read_manual_block("Setting it up", "toml");
+    for (const auto& [example, actual] :
+         std::map<std::string, std::string>{{"192.0.2.10:10809", addresses[0]},
+                                            {"192.0.2.20:10809", addresses[1]},
+                                            {"/dev/mapper/lun", devices[0]},
+                                            {"/usr/local/sbin/power-off-host", fence_path}}) {
+      boost::replace_all(config, example, actual);
+    }
+    write_file(get_config_path(), config);
+    restart_processes();
+  }
+
+  static std::string get_process_name(size_t host) { return host == 0 ? "block" : "second-block"; }
+
+  void run_script(size_t host, const std::string& script) const {
+    run_checked_command(
+        {"sh", "-c", kServiceManagerScript + script,
+         Path(make_tandemfs_command({}).front()).parent_path(),
+         Path(TANDEMFS_SOURCE_DIRECTORY) / "packaging/systemd", get_directory(),
+         get_process_name(host),
+         fmt::format("{} --config {} --listen {} --metrics-address off", devices.at(host).string(),
+                     get_config_path().string(), addresses.at(host))});
+  }
+
+  void set_up_hosts() {
+    run_script(0, read_manual_block("Setting it up", "sh"));
+    ASSERT_EQ(wait_for_result(start_write(get_mount(0) / "first"), 60s), 0);
+    run_script(1, read_manual_block("Setting it up", "sh"));
+    wait_for_roles(/*owner=*/0);
+  }
+
+  std::string get_status_text() const {
+    return run_command(make_tandemfs_command({"status", "--config", get_config_path()})).output;
+  }
+
+  void wait_for_status(const std::string& expected_text) const {
+    EXPECT_TRUE(wait_until([&] {
+      return get_status_text().find(expected_text) != std::string::npos;
+    })) << get_status_text();
+  }
+
+  void wait_for_roles(size_t owner) const {
+    wait_for_status(fmt::format("block server: {}\nstandby: {}, ready\n", addresses.at(owner),
+                                addresses.at(1 - owner)));
+  }
+
+  void expect_call_completes() {
+    const std::string name = fmt::format("file-{}", file_count++);
+    ASSERT_EQ(wait_for_result(start_write(get_mount(0) / name), 60s), 0);
+    for (size_t index = 0; index < file_count; ++index) {
+      EXPECT_EQ(read_file(get_mount(1) / fmt::format("file-{}", index)), "data");
+    }
+  }
+
+  ProcessResult run_standby(const Path& device, CommandLine options) const {
+    options.insert(options.begin(), {"block-server", device, "--standby", "--config",
+                                     get_config_path(), "--metrics-address", "off"});
+    return Subprocess(make_tandemfs_command(options)).wait_for_exit(60s);
+  }
+
+  void enable_fence() const { write_file(get_directory() / "is-fence-working", ""); }
+
+  const Path lun_path = get_directory() / "lun";
+  const Path fence_path = get_directory() / "power-off-host";
+  const Path fenced_hosts_path = get_directory() / "fenced-hosts";
+  std::array<Path, 2> devices;
+  std::array<std::string, 2> addresses;
+  std::vector<FileDescriptor> device_descriptors;
+  size_t file_count = 0;
+};
+
+TEST_F(StandbyTest, ManualMovesTheVolumeAndMovesItBack) {
+  wait_for_status("standby: none is running");
+  set_up_hosts();
+  for (const size_t owner : {0, 1}) {
+    expect_call_completes();
+    run_script(owner, read_manual_block("Moving the volume", "sh"));
+    wait_for_roles(1 - owner);
+  }
+  expect_call_completes();
+}
+
+TEST_F(StandbyTest, KilledOwnerIsReplacedOnlyAfterTheFenceHasSucceeded) {
+  set_up_hosts();
+  kill_processes({"block"});
+  const BackgroundCall call = start_write(get_mount(0) / "pending");
+  wait_for_status("because the fence command failed");
+  EXPECT_THAT(read_log("second-block"), Not(HasSubstr("with boot id")));
+  EXPECT_EQ(wait_for_result(call, 0s), kStillBlocked);
+  EXPECT_THAT(read_file(fenced_hosts_path),
+              testing::StartsWith(read_file("/proc/sys/kernel/hostname")));
+
+  enable_fence();
+  EXPECT_EQ(wait_for_result(call, 60s), 0);
+  run_script(0, "systemctl start tandemfs-standby");
+  wait_for_roles(/*owner=*/1);
+  expect_call_completes();
+}
+
+TEST_F(StandbyTest, PausedOwnerExitsWhenItResumes) {
+  set_up_hosts();
+  expect_call_completes();
+  pause_process("block");
+  enable_fence();
+  expect_call_completes();
+  signal_process("block", SIGCONT);
+  wait_for_process_exit("block");
+  EXPECT_THAT(read_log("block"), HasSubstr("was taken over by"));
+  expect_call_completes();
+}
+
+TEST_F(StandbyTest, RefusesToStartWithoutAFenceOrASharedDevice) {
+  for (const auto& [device, option, message] : std::vector<std::array<std::string, 3>>{
+           {devices[1], "--standby-fence-command=", "set standby_fence_command"},
+           {devices[1], "--standby-fence-command=/missing", "is not an executable file"},
+           {devices[1], "--block-server=" + addresses[1], "the addresses of both hosts"},
+           {devices[1], "--durability-mode=intent_log", "must be group_sync"},
+           {lun_path, "--lease=2s", "needs a block device"}}) {
+    CommandLine options = {option};
+    if (option.ends_with('=')) {
+      options = {option.substr(0, option.size() - 1), ""};
+    }
+    const ProcessResult result = run_standby(device, options);
+    EXPECT_EQ(result.exit_code, 1) << option;
+    EXPECT_THAT(result.error_output, HasSubstr(message));
+  }
+  expect_call_completes();
+}
+
+TEST_F(StandbyTest, CopyOfTheDeviceFencesNobody) {
+  const Path copy_path = get_directory() / "copy";
+  pause_process("block");
+  run_checked_command({"cp", "--sparse=always", lun_path, copy_path});
+  signal_process("block", SIGCONT);
+  devices[1] = attach_loop_device(copy_path, kSectorBytes, device_descriptors);
+  run_script(1, "systemctl start tandemfs-standby");
+  wait_for_status("cannot take over: its device holds an earlier copy of the volume");
+  terminate_process("second-block");
+  EXPECT_FALSE(exists(fenced_hosts_path));
+}
+
+}  // namespace
+}  // namespace tandemfs

@@ -1,0 +1,171 @@
+// When a standby takes over, and how soon the cluster then finds it. model/ownership.pml covers the
+// takeover itself.
+
+#include <gmock/gmock.h>
+
+#include "block/storage/volume_ownership.h"
+#include "membership/standby_monitor.h"
+#include "test_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kOwnerHost = TestCluster::kArrayHost;
+constexpr const char* kStandbyHost = "standby";
+
+class StandbyMonitorTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    cluster.config.second_block_server = Endpoint{kStandbyHost, cluster.config.block_server.port};
+    cluster.replay_duration = 100ms;
+    std::ranges::copy(std::string_view("tandemow"), owner.magic.begin());
+    owner.update_checksum();
+    ASSERT_TRUE(cluster.start_all(3));
+    standby = &cluster.simulator.create_process(kStandbyHost, {});
+    standby->spawn(run_standby());
+    cluster.run_for(cluster.simulator.get_random().draw_duration(1s, 2s));
+  }
+
+  void TearDown() override { cluster.simulator.kill_all_processes(); }
+
+  Result<SharedVolumeState> read_volume() {
+    const Bytes block =
+        cluster.disk.get_simulated_disk().read_immediately(kViewRecordOffset, kBlockBytes);
+    const uint64_t volume_id = cluster.disk.get_superblock().volume_id;
+    SharedVolumeState state{owner, volume_id, cluster.disk.get_incarnation(),
+                            decode_view_record(block, volume_id)};
+    return replacement_state.value_or(state);
+  }
+
+  // The fence tells no peer, as a loss of power does not.
+  Task<> run_standby() {
+    StandbyMonitor monitor(*standby, cluster.config, *cluster.config.second_block_server,
+                           [this] { return read_volume(); });
+    cause = co_await monitor.wait_for_takeover();
+    cluster.network.isolate(kOwnerHost);
+    cluster.get_array().pause();
+    co_await sleep_for(kShortOwnerLeaseDuration * 9 / 8);
+    cluster.start_array(kStandbyHost);
+  }
+
+  void expect_failover_within(Duration timeout) {
+    const uint64_t boot_id = cluster.disk.get_view().boot_id;
+    EXPECT_TRUE(cluster.run_until(
+        [&] {
+          const View& view = cluster.disk.get_view();
+          return view.boot_id != boot_id && view.needs_full_replay == 0 && cluster.is_stable();
+        },
+        timeout));
+  }
+
+  void expect_no_takeover() {
+    cluster.run_for(20s);
+    EXPECT_FALSE(cause);
+  }
+
+  TestCluster cluster{3, GetParam()};
+  SimulatedProcess* standby = nullptr;
+  OwnerRecord owner{.token = 1, .state = OwnerState::kOwned, .accepts_standby = 1};
+  std::optional<SharedVolumeState> replacement_state;
+  std::optional<TakeoverCause> cause;
+};
+
+TEST_P(StandbyMonitorTest, KilledOwnerIsReplaced) {
+  cluster.get_array().kill();
+  expect_failover_within(2500ms);
+  EXPECT_EQ(cause, TakeoverCause::kSilentOwner);
+}
+
+TEST_P(StandbyMonitorTest, PausedOwnerIsReplacedBeforeItsConnectionsTimeOut) {
+  cluster.get_array().pause();
+  expect_failover_within(2500ms);
+}
+
+TEST_P(StandbyMonitorTest, OwnerBehindOneWayLinksToTheLockServersIsReplaced) {
+  for (uint32_t id = 0; id < 3; ++id) {
+    const std::string server = TestCluster::get_server_host(id);
+    if (cluster.simulator.get_random().draw_duration(0s, 2s) < 1s) {
+      cluster.network.partition_one_way(kOwnerHost, server);
+    } else {
+      cluster.network.partition_one_way(server, kOwnerHost);
+    }
+  }
+  expect_failover_within(3s);
+}
+
+TEST_P(StandbyMonitorTest, ReleasedVolumeIsTakenWithoutATimeout) {
+  cluster.get_array().kill();
+  owner.state = OwnerState::kReleased;
+  owner.update_checksum();
+  cluster.run_for(100ms);
+  EXPECT_EQ(cause, TakeoverCause::kReleased);
+}
+
+TEST_P(StandbyMonitorTest, OwnerThatRestartsInTimeKeepsTheVolume) {
+  cluster.get_array().kill();
+  cluster.run_for(500ms);
+  cluster.start_array();
+  expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, PartitionOfTheStandbyChangesNothing) {
+  cluster.network.partition(kOwnerHost, kStandbyHost);
+  expect_no_takeover();
+  cluster.network.isolate(kStandbyHost);
+  expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, OwnerThatServesOneLockServerKeepsTheVolume) {
+  for (const uint32_t id : {0, 1, 2}) {
+    if (id != cluster.disk.get_view().coordinator) {
+      cluster.network.partition(kOwnerHost, TestCluster::get_server_host(id));
+    }
+  }
+  expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, PauseOfAllLockServersIsNotTheOwnersSilence) {
+  for (const uint32_t id : {0, 1, 2}) {
+    cluster.get_server(id).process->pause();
+  }
+  cluster.run_for(5s);
+  for (const uint32_t id : {0, 1, 2}) {
+    cluster.get_server(id).process->resume();
+  }
+  expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, TakeoverWaitsForAMajorityOfTheLockServers) {
+  cluster.network.partition(kStandbyHost, TestCluster::get_server_host(0));
+  cluster.network.partition(kStandbyHost, TestCluster::get_server_host(1));
+  cluster.get_array().kill();
+  expect_no_takeover();
+  cluster.network.heal_all();
+  expect_failover_within(3s);
+}
+
+TEST_P(StandbyMonitorTest, OfflineToolIsNotFenced) {
+  cluster.get_array().kill();
+  owner.accepts_standby = 0;
+  owner.update_checksum();
+  expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, OwnerOfACopyOrOfAnotherVolumeIsNotFenced) {
+  const SharedVolumeState copy = *read_volume();
+  cluster.run_for(2s);
+  replacement_state = copy;
+  cluster.get_array().kill();
+  expect_no_takeover();
+  replacement_state.reset();
+  replacement_state = *read_volume();
+  ++replacement_state->volume_id;
+  expect_no_takeover();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StandbyMonitorTest, testing::Range<uint64_t>(1, 7));
+
+}  // namespace
+}  // namespace tandemfs
