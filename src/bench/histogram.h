@@ -31,6 +31,11 @@ class Histogram {
 
   uint64_t get_count() const { return std::reduce(counts_.begin(), counts_.end()); }
 
+  // Omits the bucket that holds `value`.
+  uint64_t count_values_above(uint64_t value) const {
+    return std::reduce(counts_.begin() + get_bucket(value) + 1, counts_.end());
+  }
+
   // Returns the upper bound of the percentile's bucket, or 0 for an empty histogram.
   uint64_t get_percentile(double percent) const {
     const auto rank =

@@ -218,6 +218,8 @@ void set_percentiles(const Latencies& latencies, LoadReport& report) {
   report.p50_ms = std::min(get_percentile_ms(latency_us, 50), report.max_ms);
   report.p99_ms = std::min(get_percentile_ms(latency_us, 99), report.max_ms);
   report.p999_ms = std::min(get_percentile_ms(latency_us, 99.9), report.max_ms);
+  report.delayed_percent = 100.0 * static_cast<double>(latency_us.count_values_above(100'000)) /
+                           static_cast<double>(std::max<uint64_t>(latency_us.get_count(), 1));
 }
 
 Result<LoadReport> run_load(RunState& state, const std::vector<size_t>& mount_indexes) {

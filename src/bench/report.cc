@@ -111,6 +111,7 @@ std::string format_as_json(const Report& report) {
                  {"p50_ms", load->p50_ms},
                  {"p99_ms", load->p99_ms},
                  {"p999_ms", load->p999_ms},
+                 {"delayed_percent", load->delayed_percent},
                  {"small_p99_ms", load->small_p99_ms},
                  {"max_ms", load->max_ms},
                  {"longest_stall_ms", load->longest_stall_ms},

@@ -35,7 +35,8 @@ struct LoadReport {
   double p50_ms = 0;
   double p99_ms = 0;
   double p999_ms = 0;
-  double small_p99_ms = 0;  // Of the bodies up to 64 KiB.
+  double delayed_percent = 0;  // The share of latencies above 100 ms.
+  double small_p99_ms = 0;     // Of the bodies up to 64 KiB.
   double max_ms = 0;
   double longest_stall_ms = 0;
   std::array<double, kStepNames.size()> mean_step_ms{};

@@ -44,9 +44,9 @@ systemctl() {
 
 // Records the host's name, and fails until the file is-fence-working exists. It leaves the old
 // owner to its lease, so a test must first kill or pause it.
-constexpr const char* kFenceScript = R"(#!/bin/sh
+constexpr const char* kFenceScript = R"sh(#!/bin/sh
 cd "$(dirname "$0")" && echo "$1" >>fenced-hosts && test -e is-fence-working
-)";
+)sh";
 
 class StandbyTest : public FaultFixture {
  protected:
