@@ -73,7 +73,7 @@ class StandbyTest : public FaultFixture {
     for (const auto& [example, actual] :
          std::map<std::string, std::string>{{"192.0.2.10:10809", addresses[0]},
                                             {"192.0.2.20:10809", addresses[1]},
-                                            {"/dev/mapper/lun", devices[0]},
+                                            {"image =", "# Each host has its own device: image ="},
                                             {"/usr/local/sbin/power-off-host", fence_path}}) {
       boost::replace_all(config, example, actual);
     }
@@ -163,6 +163,7 @@ TEST_F(StandbyTest, KilledOwnerIsReplacedOnlyAfterTheFenceHasSucceeded) {
 
   enable_fence();
   EXPECT_EQ(wait_for_result(call, 60s), 0);
+  std::filesystem::remove(get_directory() / "is-fence-working");
   run_script(0, "systemctl start tandemfs-standby");
   wait_for_roles(/*owner=*/1);
   expect_call_completes();

@@ -27,7 +27,7 @@ add_test(NAME history.NodeAndBlockFaults
 set_tests_properties(history.EachFaultType history.FencedSurvivors history.NodeAndBlockFaults
                      PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 
-# Repeated failovers of the block server. The stall of each is in bench/faults.
+# Repeated failovers of the block server. bench/faults measures their stalls.
 add_test(NAME history.Standby
          COMMAND tandemfs-history run --standby --faults 8 --nodes 3 --rate 250 --fault-types
                  block-kill,block-term,block-stop,block-partition)
