@@ -1,0 +1,50 @@
+# A standby block server
+
+## Problem
+
+A dead block server waited for an operator: `take-over`, 3 s for the old lease, a new address, a start. The target is a stall of 3 s beyond
+the fence. Three waits each used most of that: noticing the failure, the 3 s, and the clients' own timeouts, up to 2.5 s on a lock server.
+
+## Who decides
+
+| Option | Verdict |
+| --- | --- |
+| The standby pings the owner | On paper: a partition between the two fences a healthy owner, which returns and fences the other |
+| The owner writes a heartbeat sector | On paper: an owner without a network keeps the volume |
+| The standby watches the view record, which the coordinator writes every 100 ms | It proves that the owner serves, at no cost. Alone, it fences a healthy owner whenever the lock servers are down |
+| A majority of the lock servers reports the owner's silence | It also proves that the new owner will be reachable. Alone, it replaces an owner that still serves the third lock server and all nodes |
+| Both of the last two (chosen) | Neither case remains. The standby needs no port, and the lock servers know it for `status` |
+
+Safety does not depend on any of this. Two more conditions protect hosts from a wrong fence command: the device must hold the lock servers'
+volume and their high-water marks, and the owner record must name a block server that has two addresses. So `fsck --repair` is never powered off.
+
+A third host was left out. Two standbys would both fence the owner and not each other, and only the lease would separate them.
+
+## The lease after the fence
+
+With a real fence the wait is redundant: the array rejects the old writes, and each ping and read is confirmed on the disk. Dropping it was rejected,
+because a fence command that exits with 0 too early would then corrupt the volume. An owner with a standby has a lease of 400 ms instead, and says so in its record.
+That costs 20 reads of one sector a second in place of 4. The short wait applies only after a fence, without a contender, and to a record in the state owned.
+
+`model/ownership.pml` checks the two defenses separately, with 4 starts: the reservation with queued writes and stopped clocks, and the lease without any fence.
+It has 2.5 million states and no violation. It finds each of five planted bugs, among them the short wait for an owner with the long lease, and ignoring a contender.
+It does not model a fence command whose host reboots between the fence and the successor's write of the record. Only the lease covers that case.
+
+## Finding the new owner
+
+A client tries both addresses at once, and repeats a refused one while the other hangs. It takes the first that answers a ping, because an old owner
+without its disk still completes handshakes. A connection that has been silent for a quarter of its timeout polls the other address, and fails as soon as
+that has a higher boot id.
+
+## Measurements
+
+The history checker, 3 nodes at 250 steps a second, a load average above 100, one run of 12 faults with 6 failovers and no violation:
+
+| Fault of the owner | Longest stall |
+| --- | --- |
+| SIGTERM | 0.32 to 0.42 s |
+| SIGKILL | 1.87 s |
+| Cut off from all hosts, one way | 2.13 s |
+| Cut off from the standby only | No failover |
+
+Real arrays, NVMe and multipathd were not tested.
