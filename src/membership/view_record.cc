@@ -1,6 +1,8 @@
 #include "membership/view_record.h"
 
 #include <algorithm>
+#include <map>
+#include <vector>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -9,18 +11,6 @@ namespace tandemfs {
 namespace {
 
 static_assert(sizeof(uint64_t) + sizeof(ViewRecord) <= kBlockBytes);
-
-uint32_t select_shard_owner(const View& view, uint32_t shard) {
-  std::optional<std::pair<uint64_t, uint32_t>> best;
-  for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
-    const std::pair candidate(compute_checksum(get_struct_bytes(shard), server_id), server_id);
-    if (view.lock_server_instances[server_id] != 0 && (!best || candidate > *best)) {
-      best = candidate;
-    }
-  }
-  CHECK(best.has_value());
-  return best->second;
-}
 
 // The records of earlier releases end before earlier_versions.
 bool has_checksum(const ViewRecord& record, uint64_t checksum, uint64_t volume_id) {
@@ -128,13 +118,43 @@ bool is_valid_view(const View& view, uint64_t lock_server_count) {
 }
 
 void assign_shards(View& view, const View& previous) {
+  std::map<uint32_t, std::vector<uint32_t>> shards_by_server;
+  for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
+    if (view.lock_server_instances[server_id] != 0) {
+      shards_by_server[server_id] = {};
+    }
+  }
+  CHECK(!shards_by_server.empty());
+  const auto get_shard_count = [](const auto& server) { return server.second.size(); };
+  const auto find_least_loaded = [&] {
+    return std::ranges::min_element(shards_by_server, {}, get_shard_count);
+  };
+  std::vector<uint32_t> unowned_shards;
   for (uint32_t shard = 0; shard < kShardCount; ++shard) {
-    const uint32_t owner = select_shard_owner(view, shard);
-    const ShardEntry& previous_entry = previous.shards[shard];
-    const bool is_unchanged =
-        view.boot_id == previous.boot_id && previous_entry.lock_server == owner &&
-        view.lock_server_instances[owner] == previous.lock_server_instances[owner];
-    view.shards[shard] = is_unchanged ? previous_entry : ShardEntry{owner, view.epoch};
+    const auto owner = shards_by_server.find(previous.shards[shard].lock_server);
+    const bool has_owner = owner != shards_by_server.end() && previous.shards[shard].epoch != 0;
+    (has_owner ? owner->second : unowned_shards).push_back(shard);
+  }
+  for (const uint32_t shard : unowned_shards) {
+    find_least_loaded()->second.push_back(shard);
+  }
+  while (true) {
+    auto& source = std::ranges::max_element(shards_by_server, {}, get_shard_count)->second;
+    auto& target = find_least_loaded()->second;
+    if (source.size() <= target.size() + 1) {
+      break;
+    }
+    target.push_back(source.back());
+    source.pop_back();
+  }
+  for (const auto& [owner, shards] : shards_by_server) {
+    for (const uint32_t shard : shards) {
+      const ShardEntry& previous_entry = previous.shards[shard];
+      const bool is_unchanged =
+          view.boot_id == previous.boot_id && previous_entry.lock_server == owner &&
+          view.lock_server_instances[owner] == previous.lock_server_instances[owner];
+      view.shards[shard] = is_unchanged ? previous_entry : ShardEntry{owner, view.epoch};
+    }
   }
 }
 

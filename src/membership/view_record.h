@@ -90,9 +90,10 @@ ViewRecord salvage_view_record(ByteSpan block, const SharedSettings& settings, u
 // Whether every state in `view` is known and every lock-server id is below `lock_server_count`.
 bool is_valid_view(const View& view, uint64_t lock_server_count);
 
-// Assigns each shard of `view` to a live lock server by rendezvous hashing, so that a change of
-// one server moves only the shards that it loses or gains. A shard whose owner is not the same
-// process as in `previous` gets view.epoch as its epoch. Requires one live lock server.
+// Assigns each shard of `view` to a live lock server, so that their counts differ by at most 1.
+// The loss of a server moves only its shards, and a new one takes only its own. A shard whose owner
+// is not the same process as in `previous` gets view.epoch as its epoch. Requires one live lock
+// server.
 void assign_shards(View& view, const View& previous);
 
 }  // namespace tandemfs
