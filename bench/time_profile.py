@@ -23,6 +23,8 @@ from typing import Any
 SAMPLE_INTERVAL_SECONDS = 0.5
 # Of a metric without buckets: its name, its label's value, and its value.
 METRIC_PATTERN = re.compile(r'^tandemfs_(\w+)(?:\{\w+="([^"]*)"\})? (\S+)$', re.MULTILINE)
+# Of the kernel functions that wait for a node: in a FUSE request, or on a channel of the library.
+NODE_WAIT_PATTERN = re.compile("request|futex|unix|poll|packets")
 WAIT_NAMES = {"lock": "locks", "journal": "journal", "page_read": "page reads", "ping": "pings",
               "other": "other waits"}
 
@@ -64,6 +66,8 @@ def subtract_totals(first: Totals, last: Totals) -> Totals:
 
 def record_profile(urls: dict[str, str], command: list[str]) -> None:
     samples: list[dict[str, Any]] = []
+    for url in urls.values():  # An unreachable daemon must not leave the generator running.
+        read_metrics(url)
     with tempfile.TemporaryFile() as output:
         generator = subprocess.Popen(command, stdout=output)
         while generator.poll() is None:
@@ -207,11 +211,11 @@ def print_report(profiles: list[dict[str, Any]]) -> None:
     servers = sum_totals(totals for name, totals in profiles[0]["daemons"].items()
                          if not name.startswith("node"))
     channels = sum_totals(profile["channels"] for profile in profiles)
-    call_sample_count = sum(count for name, count in channels.items()
-                            if name != "0" and "nanosleep" not in name)
-    kernel_lock_share = sum(count for name, count in channels.items()
-                            if re.search("lock|rwsem|mutex|d_alloc_parallel", name) and
-                            "nanosleep" not in name) / max(call_sample_count, 1)
+    # A running thread shows 0. One that waits for a lock shows the lock's caller.
+    sleeps = {name: count for name, count in channels.items()
+              if name != "0" and "nanosleep" not in name}
+    kernel_lock_share = sum(count for name, count in sleeps.items()
+                            if not NODE_WAIT_PATTERN.search(name)) / max(sum(sleeps.values()), 1)
     print(f"profile: {result['rate']:.0f}/s, {result['deliveries']} in {result['seconds']:.2f} s, "
           f"{result['verified']} of {result['acknowledged']} verified")
     print(f"p50/p99, ms: delivery {result['p50_ms']:.1f}/{result['p99_ms']:.1f}, " + ", ".join(

@@ -43,10 +43,11 @@ struct GroupOptions {
 };
 
 struct BenchOptions {
+  // The mounts of a group are numbered through, in the order of its generators.
   uint16_t get_host(size_t mount_index) const {
     return mounts_per_host == 0 || workload.layout == Layout::kRace
                ? 0
-               : 1 + mount_index / mounts_per_host;
+               : 1 + (group.index * mounts.size() + mount_index) / mounts_per_host;
   }
   bool has_fixed_count() const { return delivery_count != 0 || mount_delivery_count != 0; }
   bool is_measured(size_t mount_index) const {

@@ -28,9 +28,10 @@ Status create_maildir(const std::filesystem::path& path) {
 
 // Creates this generator's share of items 0 to total_count - 1, except those that its marker file
 // counts as created.
-Status create_missing_items(RunState& state, const std::vector<size_t>& mount_indexes,
-                            std::string_view label, uint64_t total_count,
-                            const std::function<Status(uint64_t item)>& create_item) {
+Status create_missing_items(
+    RunState& state, const std::vector<size_t>& mount_indexes, std::string_view label,
+    uint64_t total_count,
+    const std::function<Status(size_t mount_index, uint64_t item)>& create_item) {
   const GroupOptions& group = state.options.group;
   const uint64_t item_count = group.get_share(total_count);
   const std::string marker_path =
@@ -46,8 +47,9 @@ Status create_missing_items(RunState& state, const std::vector<size_t>& mount_in
     return {};
   }
   TRY(distribute_items(state, mount_indexes, label, item_count - existing_count,
-                       [&](size_t, uint64_t item) {
-                         return create_item((existing_count + item) * group.size + group.index);
+                       [&](size_t mount_index, uint64_t item) {
+                         return create_item(mount_index,
+                                            (existing_count + item) * group.size + group.index);
                        }));
   File marker = TRY(File::open(marker_path, O_WRONLY | O_CREAT | O_TRUNC));
   TRY(marker.write_all(as_byte_span(fmt::format("{}\n", item_count))));
@@ -68,20 +70,21 @@ Status prepare_directory(RunState& state, const std::vector<size_t>& mount_index
     }
   }
   if (options.workload.has_many_mailboxes()) {
-    return create_missing_items(
-        state, mount_indexes, "mailboxes", workload.get_mailbox_count(), [&](uint64_t mailbox) {
-          const std::string path = workload.get_mailbox_path(mailbox);
-          return options.workload.layout == Layout::kMaildirs ? create_maildir(path)
-                                                              : create_mailbox(path);
-        });
+    return create_missing_items(state, mount_indexes, "mailboxes", workload.get_mailbox_count(),
+                                [&](size_t, uint64_t mailbox) {
+                                  const std::string path = workload.get_mailbox_path(mailbox);
+                                  return options.workload.layout == Layout::kMaildirs
+                                             ? create_maildir(path)
+                                             : create_mailbox(path);
+                                });
   }
-  return create_missing_items(
-      state, mount_indexes, "prefill", options.prefill_count, [&](uint64_t item) -> Status {
-        const std::string path =
-            fmt::format("{}/new/1700000000.R{:016x}P{}.{}", directory, mix_bits(item), item,
-                        format_host_name(options.get_host(item % options.mounts.size())));
-        return TRY(File::open(path, O_WRONLY | O_CREAT)).close();
-      });
+  return create_missing_items(state, mount_indexes, "prefill", options.prefill_count,
+                              [&](size_t mount_index, uint64_t item) -> Status {
+                                const std::string path = fmt::format(
+                                    "{}/new/1700000000.R{:016x}P{}.{}", directory, mix_bits(item),
+                                    item, format_host_name(options.get_host(mount_index)));
+                                return TRY(File::open(path, O_WRONLY | O_CREAT)).close();
+                              });
 }
 
 Status remove_deliveries(RunState& state, const std::vector<size_t>& mount_indexes) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <thread>
 
@@ -74,6 +75,31 @@ TEST_F(GeneratorGroup, DividesTheLoadAndMergesTheResults) {
   EXPECT_LE(load.p99_ms, load.max_ms);
   EXPECT_EQ(count_entries("new"), 300);
   EXPECT_EQ(run_benchmark(options).error().code, EEXIST);
+}
+
+TEST_F(GeneratorGroup, EachGeneratorHasItsOwnHostNameAndReportsItsOwnMounts) {
+  options.delivery_count = 0;
+  options.mount_delivery_count = 20;
+  options.prefill_count = 30;
+  options.mounts_per_host = 1;
+  options.reports_mounts = true;
+  const std::array children = {start_generator(1), start_generator(2)};
+  const Report report = run_benchmark(options).value();
+  for (const pid_t child : children) {
+    EXPECT_EQ(wait_for_exit_code(child), 0);
+  }
+  EXPECT_EQ(report.verified_count, 60);
+  const LoadReport load = report.load.value_or(LoadReport{});
+  EXPECT_GT(load.step_p99_ms[static_cast<size_t>(Step::kRename)], 0);
+  ASSERT_EQ(load.mounts.size(), 1);
+  EXPECT_EQ(load.mounts[0].delivery_count, 20);
+  EXPECT_GE(load.mounts[0].latency_seconds, load.mounts[0].call_seconds);
+  for (const char* host : {".mx1.mail.example", ".mx2.mail.example", ".mx3.mail.example"}) {
+    EXPECT_EQ(
+        std::count_if(fs::directory_iterator(root / "mail/new"), {},
+                      [&](const auto& entry) { return entry.path().string().ends_with(host); }),
+        30);
+  }
 }
 
 TEST_F(GeneratorGroup, EveryGeneratorFailsIfOneDeliveryIsMissing) {
