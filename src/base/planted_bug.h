@@ -38,6 +38,7 @@ enum class PlantedBug {
   kIgnoreEventOrder,
   kKeepCachedEntries,
   kIgnoreLostCreate,
+  kIgnoreLostBuffer,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

@@ -13,7 +13,7 @@ void add_up_command(CLI::App& cluster, int& exit_code) {
   add_setting_options(command, options.sources,
                       {"nodes", "mounts_per_node", "flush_latency", "lease", "disable", "polling",
                        "durability_mode", "log_size", "cache_size", "discard_delay",
-                       "metrics_address", "clock_mode", "rename_ioctl"});
+                       "metrics_address", "clock_mode", "rename_ioctl", "buffered_writes"});
   command
       .add_option("--lock-servers", options.lock_server_count,
                   "Number of lock servers (default: 3)")

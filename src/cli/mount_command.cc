@@ -71,7 +71,8 @@ Result<int> run_mount_command(const Arguments& arguments) {
                        {.cluster = settings.cluster,
                         .node_id = arguments.node_id,
                         .optimizations = settings.optimizations,
-                        .discard_delay = settings.discard_delay},
+                        .discard_delay = settings.discard_delay,
+                        .buffers_writes = settings.buffers_writes},
                        fuse_options, link);
     }));
   };
@@ -109,9 +110,9 @@ void add_mount_command(CLI::App& app, int& exit_code) {
       "Make each empty DIRECTORY immutable, like those of mount_points, so that it takes no "
       "file while unmounted");
   add_cluster_options(command, arguments.sources);
-  add_setting_options(
-      command, arguments.sources,
-      {"clock_mode", "polling", "discard_delay", "metrics_address", "rename_ioctl"});
+  add_setting_options(command, arguments.sources,
+                      {"clock_mode", "polling", "discard_delay", "metrics_address", "rename_ioctl",
+                       "buffered_writes"});
 }
 
 }  // namespace tandemfs

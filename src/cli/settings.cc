@@ -56,11 +56,12 @@ Status parse_mount_points(std::string_view text, Settings& settings) {
   return {};
 }
 
-Status parse_rename_ioctl(std::string_view text, Settings& settings) {
+template <bool Settings::* kMember>
+Status parse_switch(std::string_view text, Settings& settings) {
   if (!boost::iequals(text, "off") && !boost::iequals(text, "on")) {
     return make_error(EINVAL, fmt::format("expected off or on, not {:?}", text));
   }
-  settings.serves_rename_ioctl = boost::iequals(text, "on");
+  settings.*kMember = boost::iequals(text, "on");
   return {};
 }
 
@@ -288,7 +289,11 @@ constexpr auto kSettings = std::to_array<SettingDefinition>({
      parse_path<&Settings::state_directory>},
     {"mount_points", "DIRECTORY,...", "The mount points", parse_mount_points},
     {"rename_ioctl", "MODE",
-     "off, or on to serve libtandemfs and the preload library (default: off)", parse_rename_ioctl},
+     "off, or on to serve libtandemfs and the preload library (default: off)",
+     parse_switch<&Settings::serves_rename_ioctl>},
+    {"buffered_writes", "MODE",
+     "off, or on to let writes to a new file return before they are durable (default: off)",
+     parse_switch<&Settings::buffers_writes>},
     {"flush_latency", "DURATION", "Least duration of a durable write, such as 1ms (default: 0)",
      parse_flush_latency},
     {"polling", "DURATION", "How long a process polls before it sleeps, such as 1ms (default: 0)",
@@ -449,6 +454,9 @@ std::string format_config_file(const Settings& settings) {
   }
   if (settings.serves_rename_ioctl) {
     table.insert("rename_ioctl", "on");
+  }
+  if (settings.buffers_writes) {
+    table.insert("buffered_writes", "on");
   }
   if (settings.log_bytes != 0) {
     table.insert("log_size", std::to_string(settings.log_bytes));

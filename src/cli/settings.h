@@ -26,6 +26,7 @@ struct Settings {
   // because security modules and audit rules cannot see it; turn it on where none applies to the
   // mount. See journal/concurrent-renames.md.
   bool serves_rename_ioctl = false;
+  bool buffers_writes = false;
   // Of a lock server. It excludes a machine whose clock was frozen, and has no default because it
   // depends on the site. Set it if nodes are virtual machines. See journal/power-fence.md.
   std::vector<std::string> power_fence_command;

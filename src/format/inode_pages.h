@@ -16,8 +16,13 @@ inline constexpr uint16_t kInodeFlagTruncating = 1;
 inline constexpr uint16_t kInodeFlagHasAcl = 2;
 // A directory whose names have NameHashVersion::kHostGroups.
 inline constexpr uint16_t kInodeFlagHostGroups = 4;
-inline constexpr uint16_t kKnownInodeFlags =
-    kInodeFlagTruncating | kInodeFlagHasAcl | kInodeFlagHostGroups;
+// The node that has created this file may have returned from writes that it has not stored.
+inline constexpr uint16_t kInodeFlagBuffered = 8;
+// That node has failed to store them, so the content may be incomplete.
+inline constexpr uint16_t kInodeFlagDataLost = 16;
+inline constexpr uint16_t kKnownInodeFlags = kInodeFlagTruncating | kInodeFlagHasAcl |
+                                             kInodeFlagHostGroups | kInodeFlagBuffered |
+                                             kInodeFlagDataLost;
 // The change time of an orphan of which some blocks have been freed. No call may use it any more.
 inline constexpr int64_t kFreeingChangeTimeNs = 0;
 

@@ -35,6 +35,10 @@ struct MountOptions {
   OptimizationOptions optimizations;
   // Freed space that stays unused for this long is discarded. nullopt: never.
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;
+  // Stores a file that is written in small pieces in one flush for each MiB, instead of one for
+  // each write. It is off by default because such a write is not durable when it returns. Turn it
+  // on if the programs use fsync or close. See write_buffers.h and journal/buffered-writes.md.
+  bool buffers_writes = false;
   // Called when an inode that this node references has lost its last link. Its space returns
   // once the references are dropped. Must not call the filesystem.
   std::function<void(InodeId)> on_inode_unlinked;

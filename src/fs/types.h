@@ -56,6 +56,8 @@ struct Credentials {
   // The inodes that the kernel has checked, if the call may find others.
   std::optional<std::array<InodeId, 4>> checked_inodes;
   uint32_t thread_id = 0;  // 0 if unknown.
+  // A file that this call creates is open for writes that need not be synchronous.
+  bool permits_write_buffer = false;
   // Whether user 0 has a CAP_ value in the node's user namespace, or nullopt if that is unknown.
   // Another user namespace counts if it maps `owner`. Null: it has all.
   std::optional<bool> (*has_capability)(const Credentials& caller, int capability,

@@ -125,6 +125,9 @@ void ClusterTest::start_cluster(const ClusterShape& shape) {
   if (shape.serves_rename_ioctl) {
     command.emplace_back("--rename-ioctl=on");
   }
+  if (shape.buffers_writes) {
+    command.emplace_back("--buffered-writes=on");
+  }
   if (!shape.clock_mode.empty()) {
     command.push_back("--clock-mode=" + shape.clock_mode);
   }

@@ -36,6 +36,7 @@ struct ClusterShape {
   uint64_t mounts_per_node = 1;
   bool serves_rename_ioctl = false;
   std::string clock_mode;  // Empty for the default.
+  bool buffers_writes = false;
 };
 
 class ClusterTest : public testing::Test {

@@ -40,6 +40,12 @@ set_tests_properties(history.IoctlRename PROPERTIES LABELS history TIMEOUT 900 S
 set_tests_properties(history.IoctlRename PROPERTIES ENVIRONMENT
                                                     LD_PRELOAD=$<TARGET_FILE:tandemfs-preload>)
 
+add_test(NAME history.BufferedWrites
+         COMMAND tandemfs-history run --setting "buffered_writes = 'on'" --permit-lost-buffers
+                 --faults 4 --nodes 3 --rate 250 --fault-types node-kill,node-stop,block-kill
+                 --require-counters fs.buffered_writes)
+set_tests_properties(history.BufferedWrites PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
+
 # Rule `stall` discounts the delays of the machine, but not a slowdown by other tests.
 set_tests_properties(history.EachFaultType history.NodeAndBlockFaults history.IoctlRename
                      PROPERTIES RUN_SERIAL TRUE)

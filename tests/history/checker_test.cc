@@ -197,6 +197,18 @@ TEST_F(Checker, RenameOfAnOpenUnsyncedFileMustNotFailOnAFencedNode) {
   EXPECT_EQ(find_violated_rules(), spurious_eio);
 }
 
+TEST_F(Checker, LostBufferNeedsAFaultOfItsWriterAndFailsForGood) {
+  options.permits_lost_buffers = true;
+  const Rules spurious_eio = {"errno (EIO from deliver)"};
+  const uint64_t file = add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kCreated);
+  faults = "0.02 2.9 stop node-1";
+  EXPECT_EQ(find_violated_rules(), spurious_eio);
+  faults = "0.02 2.9 stop node-0";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  add_record({0, 3001, 3002}, {.kind = Kind::kClose, .value = file});
+  EXPECT_EQ(find_violated_rules(), spurious_eio);
+}
+
 TEST_F(Checker, FailedRenameMustHaveNoEffect) {
   faults = "0.02 2.9 stop node-0";
   add_read({1, 4000, 4001}, 0, add_delivery({0, 20, 3000, EIO}, 0, Kind::kDeliver, kCreated));

@@ -56,6 +56,8 @@ void add_recorder_options(CLI::App& command, RecorderOptions& options) {
 void add_check_options(CLI::App& command, CheckOptions& options) {
   add_time_option(command, "--max-stall", options.max_stall,
                   "Limit on a survivor's stall in an isolated fault; 0 only reports stalls");
+  command.add_flag("--permit-lost-buffers", options.permits_lost_buffers,
+                   "The nodes have buffered_writes, so that a fault may fail a new file");
 }
 
 void add_driver_options(CLI::App& command, DriverOptions& options) {

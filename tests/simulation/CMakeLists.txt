@@ -23,7 +23,8 @@ if(TANDEMFS_PLANTED_BUGS)
   foreach(bug ${bugs})
     list(FIND bugs ${bug} bug_index)
     # The bugs of the high-water marks need a rollback, which tests/unit/membership simulates.
-    if(bug_index GREATER 0 AND NOT bug MATCHES "Mark")
+    # Buffered writes break the model's durability, so tests/unit/write_buffers has their bug.
+    if(bug_index GREATER 0 AND NOT bug MATCHES "Mark|LostBuffer")
       add_test(NAME planted.${bug} COMMAND simulate --planted-bug ${bug_index} --seeds 6000
                                            --max-failures 1 --timeout 60 --jobs ${job_count})
       set_tests_properties(planted.${bug} PROPERTIES LABELS planted TIMEOUT 900

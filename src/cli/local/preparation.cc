@@ -87,6 +87,9 @@ Status require_compatible_settings(const Settings& running, const Settings& requ
     return make_conflict("--clock-mode",
                          std::string(get_clock_mode_name(running.cluster.clock_mode)));
   }
+  if (requested.buffers_writes != running.buffers_writes) {
+    return make_conflict("--buffered-writes", running.buffers_writes ? "on" : "off");
+  }
   if (requested.flush_latency != running.flush_latency) {
     return make_conflict("--flush-latency", format_duration(running.flush_latency));
   }

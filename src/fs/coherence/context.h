@@ -16,6 +16,7 @@ class MoveWatcher;
 class PageCache;
 class PermissionSubscriber;
 class SizeSubscriber;
+class WriteBuffers;
 struct CoherenceContext;
 
 // Adds the state of the node's kernels and file locks, which also survives the loss of an
@@ -30,6 +31,7 @@ struct LocalNode : NodeContext {
   boost::unordered_flat_map<ResourceId, boost::container::small_vector<SizeSubscriber*, 1>>
       size_subscribers;
   std::vector<PermissionSubscriber*> permission_subscribers;
+  WriteBuffers* write_buffers = nullptr;
 };
 
 struct CoherenceContext : DirectoryContext {
@@ -39,6 +41,8 @@ struct CoherenceContext : DirectoryContext {
 
   // Calls PermissionSubscriber::handle_broadcast on each other node that holds `resource`.
   virtual Task<> broadcast_owner_change(ResourceId resource) const = 0;
+  // The same for WriteBuffers::finish_for_other_node.
+  virtual Task<> broadcast_end_of_buffering(ResourceId resource) const = 0;
 
   LocalNode& node;                      // The complete object of TransactionContext::node.
   MoveWatcher* move_watcher = nullptr;  // Set while that has guards of this session.

@@ -22,6 +22,10 @@ Status prepare_data_change(Transaction& transaction, const Inode& inode, ByteRan
   change.inode = inode.id;
   const bool is_append = range.start == inode.size && range.end == new_size && new_size > 0;
   TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
+  // A read would have ended the buffering, so no kernel has pages.
+  if ((inode.flags & kInodeFlagBuffered) != 0) {
+    return {};
+  }
   if (!transaction.get_guard(inode.get_resource()).is_sole_holder() ||
       transaction.get_session<CoherenceContext>().node.page_caches.contains(inode.id)) {
     TRY(PageCache::prepare_change(transaction, inode, range));

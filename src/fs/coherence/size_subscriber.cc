@@ -61,10 +61,12 @@ Status SizeSubscriber::prepare_change(Transaction& transaction, const Inode& ino
   DataChange& change = *transaction.data_change;
   const ResourceId resource = inode.get_resource();
   SizeSubscriber* const writer = find_subscriber(session, resource, change.file.kernel_inode_id);
-  // Whoever opens the file from now on reads the size after this transaction.
+  // Whoever opens the file from now on reads the size after this transaction. An earlier open
+  // would have ended the buffering.
   const bool may_be_open_elsewhere =
-      transaction.get_guard(resource).may_have_subscribers() ||
-      list_subscribers(session, resource).size() > (writer == nullptr ? 0 : 1);
+      (inode.flags & kInodeFlagBuffered) == 0 &&
+      (transaction.get_guard(resource).may_have_subscribers() ||
+       list_subscribers(session, resource).size() > (writer == nullptr ? 0 : 1));
   change.must_announce_size = may_be_open_elsewhere && new_size != inode.size;
   if (writer != nullptr && is_append && !writer->has_append_lock_) {
     if (may_be_open_elsewhere) {

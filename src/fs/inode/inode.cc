@@ -56,6 +56,10 @@ void remove_link(Transaction& transaction, Inode& inode) {
   inode.store_page(transaction);
 }
 
+Status require_complete_data(const Inode& inode) {
+  return (inode.flags & kInodeFlagDataLost) != 0 ? make_error(EIO) : Status();
+}
+
 Status require_regular_file(const Inode& inode) {
   if (!S_ISREG(inode.mode)) {
     return make_error(inode.id.is_directory ? EISDIR : EINVAL);

@@ -32,5 +32,7 @@ void remove_link(Transaction& transaction, Inode& inode);
 
 // Fails with EISDIR or EINVAL.
 Status require_regular_file(const Inode& inode);
+// Fails with EIO if the inode has kInodeFlagDataLost.
+Status require_complete_data(const Inode& inode);
 
 }  // namespace tandemfs

@@ -18,9 +18,24 @@ Result<ByteSpan> read_inode_image(Transaction& transaction, InodeId id, LockMode
   return transaction.read_locked_image(get_inode_resource(id), mode, kSectorBytes);
 }
 
-[[gnu::noinline]] Status load_acls(Transaction& transaction, Inode& inode) {
-  const Xattrs xattrs = TRY(load_xattrs(transaction, inode));
-  extract_acls(inode, xattrs);
+constexpr uint16_t kFlagsWithLoadingStep =
+    kInodeFlagHasAcl | kInodeFlagBuffered | kInodeFlagDataLost;
+
+// For an inode with one of kFlagsWithLoadingStep.
+[[gnu::noinline]] Status finish_loading(Transaction& transaction, Inode& inode, InodeUse use) {
+  if (transaction.has_caller && use != InodeUse::kUnchecked &&
+      (inode.flags & kInodeFlagBuffered) != 0) {
+    return transaction.restart_after([&node = transaction.get_session().node, id = inode.id] {
+      return node.end_write_buffering(id);
+    });
+  }
+  if (transaction.has_caller && use == InodeUse::kContent) {
+    TRY(require_complete_data(inode));
+  }
+  if ((inode.flags & kInodeFlagHasAcl) != 0) {
+    const Xattrs xattrs = TRY(load_xattrs(transaction, inode));
+    extract_acls(inode, xattrs);
+  }
   return {};
 }
 
@@ -44,7 +59,9 @@ Status read_inode(Transaction& transaction, InodeId id, LockMode mode, Inode& in
     if (inode.link_count == 0 && inode.change_time_ns == kFreeingChangeTimeNs) {
       return report_freed_inode(node, id);
     }
-    return (inode.flags & kInodeFlagHasAcl) != 0 ? load_acls(transaction, inode) : Status();
+    return (inode.flags & kFlagsWithLoadingStep) != 0
+               ? finish_loading(transaction, inode, transaction.inode_use)
+               : Status();
   }
   // A freed inode's chunk may since hold anything. That needs a lost or missing reference.
   const bool is_protected =
@@ -61,7 +78,10 @@ Status read_linked_inode(Transaction& transaction, InodeId id, LockMode mode, In
       !is_valid_inode(transaction.get_session().superblock, inode)) {
     return report_corrupt_page(get_inode_address(id));
   }
-  return (inode.flags & kInodeFlagHasAcl) != 0 ? load_acls(transaction, inode) : Status();
+  // A file with lost data can still be looked up, replaced and removed.
+  return (inode.flags & kFlagsWithLoadingStep) != 0
+             ? finish_loading(transaction, inode, InodeUse::kMetadata)
+             : Status();
 }
 
 // Decodes into the caller's result, because an Inode is expensive to move.

@@ -12,6 +12,7 @@
 #include "fs/coherence/page_cache.h"
 #include "fs/coherence/permission_subscriber.h"
 #include "fs/coherence/size_subscriber.h"
+#include "fs/data/write_buffers.h"
 #include "fs/directory/cached_times.h"
 #include "fs/directory/directory_listing.h"
 #include "fs/directory/directory_times.h"
@@ -102,7 +103,10 @@ class ClusterFileSystem final : public FileSystem {
       : supervisor_(network, std::move(options)), node_(supervisor_.get_node()) {}
 
   Task<Status> start() { return supervisor_.start(); }
-  Task<> unmount() override { return supervisor_.stop(); }
+  Task<> unmount() override {
+    co_await write_buffers_.finish_all_files();
+    co_await supervisor_.stop();
+  }
 
   InodeId get_root() const override {
     return {node_.superblock.root_inode_address / kSectorBytes,
@@ -127,13 +131,14 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<Attributes>> get_attributes(InodeId inode, Confirmation confirmation) override {
-    return supervisor_.run_operation(
-        [=](Transaction& transaction) { return get_inode_attributes(transaction, inode); },
-        {.kind = get_query_kind(confirmation), .latency = &get_attributes_latency});
+    return write_buffers_.has_buffer(inode)
+               ? get_buffered_attributes(inode, confirmation)
+               : read_attributes(inode, confirmation, InodeUse::kMetadata);
   }
 
   Task<Result<Attributes>> get_inode_fields(InodeId id) override {
     return supervisor_.run_operation([=](Transaction& transaction) -> Result<Attributes> {
+      transaction.inode_use = InodeUse::kMetadata;
       const Inode inode = TRY(load_inode(transaction, id, LockMode::kShared));
       return inode.get_attributes();
     });
@@ -172,6 +177,7 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<std::string>> get_xattr(const Credentials& caller, InodeId inode,
                                       std::string_view name) override {
     return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      transaction.inode_use = InodeUse::kMetadata;
       return get_inode_xattr(transaction, caller, inode, name);
     });
   }
@@ -179,6 +185,7 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<std::vector<std::string>>> list_xattrs(const Credentials& caller,
                                                      InodeId inode) override {
     return supervisor_.run_operation([=, &caller](Transaction& transaction) {
+      transaction.inode_use = InodeUse::kMetadata;
       return list_inode_xattrs(transaction, caller, inode);
     });
   }
@@ -303,9 +310,8 @@ class ClusterFileSystem final : public FileSystem {
   Task<Result<WriteResult>> write(const Credentials& caller, InodeId inode,
                                   std::optional<uint64_t> offset, ByteSpan data,
                                   OpenFile file) override {
-    return data.empty() || data.size() > kMaxAtomicWriteBytes
-               ? write_in_parts(caller, inode, offset, data, file)
-               : write_part(caller, inode, offset, data, file);
+    return write_buffers_.has_buffer(inode) ? write_to_buffer(caller, inode, offset, data, file)
+                                            : write_durably(caller, inode, offset, data, file);
   }
 
   // A range is allocated before it is zeroed, so that ENOSPC leaves the content and the size.
@@ -350,11 +356,15 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Status> sync(InodeId inode) override {
+    if (write_buffers_.has_buffer(inode)) {
+      return write_buffers_.finish_file(inode);
+    }
     return supervisor_.run_operation(
         [=](Transaction& transaction) { return sync_inode(transaction, inode); },
         {.latency = &sync_latency});
   }
 
+  WriteBuffers& get_write_buffers() override { return write_buffers_; }
   FileLocks& get_file_locks() override { return file_locks_; }
   MoveWatcher& get_move_watcher() override { return move_watcher_; }
 
@@ -456,6 +466,40 @@ class ClusterFileSystem final : public FileSystem {
         options);
   }
 
+  Task<Result<Attributes>> read_attributes(InodeId inode, Confirmation confirmation, InodeUse use) {
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) {
+          transaction.inode_use = use;
+          return get_inode_attributes(transaction, inode);
+        },
+        {.kind = get_query_kind(confirmation), .latency = &get_attributes_latency});
+  }
+
+  // The caller is the creator, because a lookup would have ended the buffering.
+  Task<Result<Attributes>> get_buffered_attributes(InodeId inode, Confirmation confirmation) {
+    co_await write_buffers_.flush_data(inode);
+    co_return co_await read_attributes(inode, confirmation, InodeUse::kUnchecked);
+  }
+
+  Task<Result<WriteResult>> write_to_buffer(const Credentials& caller, InodeId inode,
+                                            std::optional<uint64_t> offset, ByteSpan data,
+                                            OpenFile file) {
+    const std::optional<uint64_t> size =
+        CO_TRY(co_await write_buffers_.append_data(caller, inode, offset, data, file));
+    if (size) {
+      co_return WriteResult{data.size(), *size};
+    }
+    co_return co_await write_durably(caller, inode, offset, data, file);
+  }
+
+  Task<Result<WriteResult>> write_durably(const Credentials& caller, InodeId inode,
+                                          std::optional<uint64_t> offset, ByteSpan data,
+                                          OpenFile file) {
+    return data.empty() || data.size() > kMaxAtomicWriteBytes
+               ? write_in_parts(caller, inode, offset, data, file)
+               : write_part(caller, inode, offset, data, file);
+  }
+
   Task<Result<WriteResult>> write_part(const Credentials& caller, InodeId inode,
                                        std::optional<uint64_t> offset, ByteSpan data,
                                        OpenFile file) {
@@ -490,6 +534,7 @@ class ClusterFileSystem final : public FileSystem {
   SessionSupervisor supervisor_;
   LocalNode& node_;
   ListingPacer listing_pacer_;
+  WriteBuffers write_buffers_{supervisor_};
   FileLocks file_locks_{supervisor_};
   MoveWatcher move_watcher_{supervisor_};
 };

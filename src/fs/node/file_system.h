@@ -6,7 +6,7 @@
 // node rejoins and completes each exactly once.
 //
 // Every change is durable before its call returns, and before any caller on any node sees it.
-// Concurrent calls share a journal write.
+// Concurrent calls share a journal write. MountOptions::buffers_writes makes the only exception.
 //
 // Arguments passed by reference or view must outlive the returned task. Destroy every unfinished
 // task and every listing before the filesystem; destroying it without unmount is a node crash.
@@ -29,6 +29,7 @@ class MoveWatcher;
 class PageCache;
 class PermissionSubscriber;
 class SizeSubscriber;
+class WriteBuffers;
 
 inline constexpr uint64_t kMaxSinglePutBytes = 256 * kKibibyte;
 
@@ -146,9 +147,10 @@ class FileSystem {
                                       uint64_t offset, uint64_t length, OpenFile file = {}) = 0;
   // lseek(2) with SEEK_DATA or SEEK_HOLE.
   virtual Task<Result<uint64_t>> seek(InodeId inode, uint64_t offset, SeekTarget target) = 0;
-  // fsync of a file or directory. Each call that has returned is durable without it.
+  // fsync of a file or directory. Only buffered writes need it to be durable.
   virtual Task<Status> sync(InodeId inode) = 0;
 
+  virtual WriteBuffers& get_write_buffers() = 0;
   virtual FileLocks& get_file_locks() = 0;
   virtual MoveWatcher& get_move_watcher() = 0;
   // Destroy these three before the filesystem.

@@ -5,6 +5,7 @@
 #include "fs/coherence/move_watcher.h"
 #include "fs/coherence/permission_subscriber.h"
 #include "fs/coherence/size_subscriber.h"
+#include "fs/data/write_buffers.h"
 
 namespace tandemfs {
 namespace {
@@ -16,6 +17,7 @@ Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
 constexpr uint64_t kOpenQuery = UINT64_MAX;
 constexpr uint64_t kShortageNotice = UINT64_MAX - 1;
 constexpr uint64_t kOwnerNotice = UINT64_MAX - 2;
+constexpr uint64_t kEndOfBufferingNotice = UINT64_MAX - 3;
 
 }  // namespace
 
@@ -115,6 +117,15 @@ Task<> Session::broadcast_owner_change(ResourceId resource) const {
   return locks->broadcast_to_all_holders(resource, kOwnerNotice);
 }
 
+Task<> Session::broadcast_end_of_buffering(ResourceId resource) const {
+  return locks->broadcast_to_all_holders(resource, kEndOfBufferingNotice);
+}
+
+Task<bool> Session::handle_end_of_buffering(ResourceId resource) const {
+  co_await node.write_buffers->finish_for_other_node(resource);
+  co_return has_size_subscriber(resource);
+}
+
 Task<bool> Session::handle_shortage() const {
   if (!release_space_for_shortage) {
     co_return true;
@@ -138,6 +149,9 @@ Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
   }
   if (get_resource_class(resource) == ResourceClass::kLedger) {
     return node.file_lock_history.handle_query(*this, resource, argument);
+  }
+  if (argument == kEndOfBufferingNotice) {
+    return handle_end_of_buffering(resource);
   }
   if (argument == kOwnerNotice) {
     return PermissionSubscriber::handle_broadcast(*this, resource);

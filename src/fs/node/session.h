@@ -21,6 +21,7 @@ class Session final : public OperationContext, LockOwner {
   void start_volume_discard() override { discarder.start_volume_discard(); }
   Task<> query_size_subscribers(InodeId inode) override;
   Task<> broadcast_owner_change(ResourceId resource) const override;
+  Task<> broadcast_end_of_buffering(ResourceId resource) const override;
   Task<bool> is_open_on_any_node(ResourceId resource) override;
   Task<bool> request_space_release(uint32_t slot) const override;
 
@@ -30,6 +31,7 @@ class Session final : public OperationContext, LockOwner {
   Task<bool> is_open_locally(ResourceId resource);
   // Returns whether some space has not been released.
   Task<bool> handle_shortage() const;
+  Task<bool> handle_end_of_buffering(ResourceId resource) const;
 
   bool is_dirty(ResourceId resource) override;
   Task<> write_back(ResourceId resource) override;

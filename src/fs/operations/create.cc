@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "fs/data/file_data.h"
+#include "fs/data/write_buffers.h"
 #include "fs/directory/directory_times.h"
 #include "fs/directory/directory_writer.h"
 #include "fs/inode/permissions.h"
@@ -74,10 +75,22 @@ Status create_root_page(Transaction& transaction, Inode& inode) {
   return {};
 }
 
+// A write to a set-ID file depends on the capabilities of its caller at that moment.
+void start_write_buffering(Transaction& transaction, const Credentials& caller, Inode& inode) {
+  const LocalNode& node = transaction.get_session<OperationContext>().node;
+  if (node.options.buffers_writes && caller.permits_write_buffer &&
+      (inode.mode & (S_IFMT | S_ISUID | S_ISGID)) == S_IFREG) {
+    inode.set_flag(kInodeFlagBuffered, true);
+    transaction.run_after_commit(
+        [buffers = node.write_buffers, id = inode.id] { buffers->add_file(id); });
+  }
+}
+
 // Requires that `name` is absent and locked.
 Result<Inode> insert_new_inode(const Credentials& caller, const Directory& directory,
                                HashedName name, const NewInode& request) {
   Inode inode = TRY(allocate_inode(caller, directory, request));
+  start_write_buffering(directory.get_transaction(), caller, inode);
   inode.store_page(directory.get_transaction());
   TRY(set_directory_entry(directory, name, EntryTarget::from_inode(inode),
                           EntryChangeKind::kCreation));
@@ -97,6 +110,7 @@ Result<Attributes> open_existing_file(Transaction& transaction, const Credential
   const int access_mode = open_flags & O_ACCMODE;
   TRY(check_permission(
       caller, inode, (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0)));
+  TRY(require_complete_data(inode));
   transaction.add_reference(inode.id);
   if (is_truncating) {
     return set_inode_attributes(transaction, caller, inode.id, {.size = 0});

@@ -82,6 +82,7 @@ Status check_target(const Credentials& caller, const Directory& directory, const
 // Updates `inode` for its new name in `destination`.
 Status move_inode(const Credentials& caller, Inode& inode, const Directory& destination) {
   Transaction& transaction = destination.get_transaction();
+  TRY(require_complete_data(inode));
   if (inode.id.is_directory && inode.parent_address != destination.inode.get_address()) {
     TRY(check_permission(caller, inode, W_OK));
     inode.parent_address = destination.inode.get_address();
@@ -112,6 +113,7 @@ Result<RenameResult> finish_absorbed_rename(const Credentials& caller, const Dir
   const bool is_one_directory = from.inode.id == to.inode.id;
   TRY(check_removal_permission(caller, from.inode, source));
   TRY(check_permission(caller, to.inode, W_OK | X_OK));
+  TRY(require_complete_data(source));
   remove_link(transaction, source);
   TRY(set_directory_entry(from, source_name, std::nullopt, EntryChangeKind::kOther));
   TRY(record_directory_change(from));

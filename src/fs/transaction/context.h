@@ -26,6 +26,8 @@ struct NodeContext {
   uint64_t last_file_handle = 0;  // See OpenFile::handle.
   // Whether a referenced inode may have been freed while this node was not a member.
   bool has_rejoined = false;
+  // Succeeds once the inode no longer has kInodeFlagBuffered, or its local buffer has failed.
+  std::function<Task<Status>(InodeId)> end_write_buffering;
 };
 
 struct TransactionContext : BufferContext {

@@ -66,6 +66,13 @@ class AbsorbableName {
 // Distinguishes the objects of one type in Transaction::get_state.
 using StateKey = std::array<uint64_t, 3>;
 
+// What a call needs of the inodes that it loads; see write_buffers.h.
+enum class InodeUse : uint8_t {
+  kContent,    // It ends their buffering, and load_inode fails with EIO if data has been lost.
+  kMetadata,   // It only ends their buffering.
+  kUnchecked,  // It does neither.
+};
+
 // What the layers above record in a transaction. Restarts keep it.
 struct TransactionAnnotations {
   uint64_t written_byte_count = 0;                  // For JournaledChange::byte_count.
@@ -74,6 +81,7 @@ struct TransactionAnnotations {
   ResourceId root_upgrade_resource = 0;             // The last one that Directory has asked for.
   bool counts_subdirectories = false;               // Set by record_directory_change.
   bool has_recorded_access = false;                 // For Prefetcher::record_access.
+  InodeUse inode_use = InodeUse::kContent;
   // A call of the filesystem returns its result. That call is answered, and local callers see the
   // change, only once it is durable.
   bool has_caller = false;

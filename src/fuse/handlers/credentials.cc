@@ -65,6 +65,14 @@ uint32_t get_umask(const Request& request) {
   }
 }
 
+bool permits_write_buffer(const Request& request) {
+  if (request.get_opcode() != FUSE_CREATE) {
+    return false;
+  }
+  const uint32_t flags = request.get_argument<fuse_create_in>().flags;
+  return (flags & O_ACCMODE) != O_RDONLY && (flags & kSynchronousWriteFlags) == 0;
+}
+
 int read_protected_regular() {
   int level = 2;  // The strictest, if the file cannot be opened.
   std::ifstream("/proc/sys/fs/protected_regular") >> level;
@@ -108,6 +116,7 @@ Credentials get_credentials(const Request& request) {
           .umask = get_umask(request),
           .is_kernel_check_final = is_kernel_check_final,
           .thread_id = header.pid,
+          .permits_write_buffer = permits_write_buffer(request),
           .has_capability = has_capability,
           .read_protected_regular = read_protected_regular,
           .on_change_journaled = [&request](const JournaledChange& change) {

@@ -5,6 +5,7 @@
 #include <boost/scope_exit.hpp>
 
 #include "fs/coherence/file_locks.h"
+#include "fs/data/write_buffers.h"
 #include "fuse/coherence/direct_write.h"
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/execution_conflict.h"
@@ -90,6 +91,12 @@ Task<Status> read_pages(MountContext& context, Request& request, NodeId node, ui
 
 Task<Result<WriteResult>> run_limited_write(MountContext& context, Request& request,
                                             KernelSize& kernel_size, DirectWrite& write) {
+  // RWF_SYNC and RWF_DSYNC set these flags for one call.
+  if (WriteBuffers& buffers = context.file_system.get_write_buffers();
+      (request.get_argument<fuse_write_in>().flags & kSynchronousWriteFlags) != 0 &&
+      buffers.has_buffer(write.inode)) {
+    CO_TRY(co_await buffers.finish_file(write.inode));
+  }
   WriteLimiter& limiter = context.write_limiter;
   const size_t byte_count = request.get_payload<fuse_write_in>().size();
   CO_TRY(co_await limiter.begin_write(byte_count, request.private_copy,
@@ -169,6 +176,9 @@ HandlerResult release_file(MountContext& context, Request& request) {
   record_release(context, request.get_node_id(), handle);
   const InodeId inode = context.get_inode(request);
   get_lost_locks(context).erase_page_reader(inode, handle);
+  if (WriteBuffers& buffers = context.file_system.get_write_buffers(); buffers.must_finish(inode)) {
+    buffers.release_file(inode);
+  }
   if (context.file_system.get_file_locks().has_lock_state(inode)) {
     return release_locks(context, request, inode, handle);
   }
@@ -184,6 +194,10 @@ OpenFile make_open_file(const MountContext& context, const Request& request, uin
 
 void restore_open_file(MountContext& context, const HandleRecord& file) {
   record_open(context, file.node, file.open_flags, file.handle);
+  // Only CREATE has this flag.
+  if ((file.open_flags & O_CREAT) != 0) {
+    context.file_system.get_write_buffers().restore_file(context.get_inode(file.node));
+  }
 }
 
 void replace_created_inode(MountContext& context, const HandleRecord& file, InodeId inode) {

@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "fs/coherence/file_locks.h"
+#include "fs/data/write_buffers.h"
 #include "fuse/process/descriptor_inspector.h"
 
 namespace tandemfs {
@@ -49,6 +50,20 @@ Task<Status> close_descriptor(MountContext& context, Request& request) {
   co_return request.reply();
 }
 
+HandlerResult release_descriptor_locks(MountContext& context, Request& request) {
+  if (context.file_system.get_file_locks().has_lock_state(context.get_inode(request)) &&
+      !DescriptorInspector::is_inspecting_thread(request.get_thread_id())) {
+    return close_descriptor(context, request);
+  }
+  return request.reply();
+}
+
+// A file whose buffer fails has never had a lock.
+Task<Status> close_buffered_file(MountContext& context, Request& request) {
+  CO_TRY(co_await context.file_system.get_write_buffers().finish_file(context.get_inode(request)));
+  co_return co_await release_descriptor_locks(context, request);
+}
+
 }  // namespace
 
 Writer get_writer(const Request& request, uint64_t handle, uint64_t lock_owner) {
@@ -76,6 +91,10 @@ Task<Status> test_lock(MountContext& context, Request& request) {
 
 Task<Status> set_lock(MountContext& context, Request& request) {
   const FileLockRequest lock_request = make_lock_request(context, request);
+  if (WriteBuffers& buffers = context.file_system.get_write_buffers();
+      buffers.must_finish(lock_request.inode)) {
+    CO_TRY(co_await buffers.finish_file(lock_request.inode));
+  }
   // The request ends before the next read of the device, which could find an INTERRUPT.
   TaskScope interruption;
   if (request.get_opcode() == FUSE_SETLKW) {
@@ -94,11 +113,11 @@ Task<Status> set_lock(MountContext& context, Request& request) {
 
 HandlerResult flush_file(MountContext& context, Request& request) {
   flush_count.add();
-  if (context.file_system.get_file_locks().has_lock_state(context.get_inode(request)) &&
+  if (context.file_system.get_write_buffers().must_finish(context.get_inode(request)) &&
       !DescriptorInspector::is_inspecting_thread(request.get_thread_id())) {
-    return close_descriptor(context, request);
+    return close_buffered_file(context, request);
   }
-  return request.reply();
+  return release_descriptor_locks(context, request);
 }
 
 }  // namespace tandemfs

@@ -29,7 +29,10 @@ Request::~Request() {
 }
 
 void Request::reply_with_error(int error) {
-  send_reply(error > 0 && error <= kMaxErrorCode ? error : EIO, {});
+  // After ENOSYS the connection would never send these again, and buffered writes rely on them.
+  const bool disables_request =
+      error == ENOSYS && (header_.opcode == FUSE_FSYNC || header_.opcode == FUSE_FLUSH);
+  send_reply(error > 0 && error <= kMaxErrorCode && !disables_request ? error : EIO, {});
 }
 
 bool Request::send_reply(int error, ByteSpan body) {

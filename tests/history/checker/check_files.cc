@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "history/checker/checker.h"
@@ -53,6 +55,35 @@ void check_temporary_name(const FileLife& file, Verdict& verdict) {
       report("fsync", "a created file is missing from tmp");
     }
   }
+}
+
+// Whether the error of `operation` may report that a fault has lost buffered writes.
+bool is_lost_buffer(const History& history, const FileIndex& index, const Operation& operation) {
+  if (!history.get_options().permits_lost_buffers || operation.error != EIO) {
+    return false;
+  }
+  // Any node may have created the file, and the history does not tell which.
+  if (operation.kind == Kind::kSetRegister) {
+    return get_register_type(operation.key) == RegisterType::kLockFile &&
+           operation.source == kByPath && history.get_faults() &&
+           std::ranges::any_of(*history.get_faults(), [&](const Fault& fault) {
+             return fault.target.role != Target::Role::kLockServer && fault.start < operation.end;
+           });
+  }
+  if (!has_file_id(operation.kind) || operation.kind == Kind::kRemoveTemporary) {
+    return false;
+  }
+  const FileLife& file = index.files.at(operation.value);
+  const auto has_succeeded = [](const Operation* use) {
+    return use != nullptr && use->is_successful();
+  };
+  const auto is_disturbed = [&](const Operation* use) {
+    return use != nullptr && history.is_disturbed(use->node, use->end);
+  };
+  return file.write != nullptr && file.write->source != kSynced &&
+         std::ranges::none_of(std::array{file.close, file.publication, file.audit_entry},
+                              has_succeeded) &&
+         std::ranges::any_of(std::array{file.write, file.close, file.publication}, is_disturbed);
 }
 
 }  // namespace
@@ -115,7 +146,9 @@ void check_errors(const History& history, const FileIndex& index, Verdict& verdi
     if (operation.is_interrupted() || is_expected_result(operation)) {
       continue;
     }
-    if (operation.kind == Kind::kRead && operation.error == EBADMSG) {
+    if (is_lost_buffer(history, index, operation)) {
+      ++verdict.counts["errors for lost buffers"];
+    } else if (operation.kind == Kind::kRead && operation.error == EBADMSG) {
       verdict.add_violation("whole-file", describe_operation(operation));
     } else {
       const char* name = ::strerrorname_np(operation.error);

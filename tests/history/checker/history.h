@@ -18,6 +18,7 @@ struct CheckOptions {
   // If not 0, the limit on a survivor's stall in an isolated fault of a node or lock server.
   Time max_stall = 0;
   bool has_standby = false;  // Whether max_stall also applies to faults of the block server.
+  bool permits_lost_buffers = false;  // The nodes have the setting buffered_writes.
   // Disjoint intervals in which the machine itself was delayed. No stall includes them.
   std::vector<std::pair<Time, Time>> host_delays;
 };

@@ -200,6 +200,7 @@ Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
                                            .journal = settings_.journal,
                                            .optimizations = settings_.optimizations,
                                            .discard_delay = settings_.discard_delay,
+                                           .buffers_writes = settings_.buffers_writes,
                                            .is_inode_open = settings_.is_inode_open,
                                            .on_fatal_error = on_fatal_error});
   if (!file_system) {

@@ -31,6 +31,7 @@ struct ClusterSettings {
   uint32_t max_clock_drift_ppm = 0;
   // Bit N % 64 selects ClockMode::kContinuous for node N, whose clock is then never stopped.
   uint64_t continuous_node_mask = 0;
+  bool buffers_writes = false;
 
   ClockMode get_clock_mode(uint32_t node_id) const {
     return (continuous_node_mask >> node_id % 64 & 1) != 0 ? ClockMode::kContinuous

@@ -1,0 +1,5 @@
+add_test_program(write_buffers tandemfs_simulation)
+if(TANDEMFS_PLANTED_BUGS)
+  add_test(NAME planted.WriteBuffers COMMAND write_buffers_test --gtest_filter=*UnreportedLoss)
+  set_tests_properties(planted.WriteBuffers PROPERTIES LABELS planted TIMEOUT 900)
+endif()
