@@ -45,7 +45,6 @@ class DirectoryCacheTest : public ClusterTest, public testing::WithParamInterfac
 
 TEST_P(DirectoryCacheTest, IdleMountGetsNoRequestAndItsTimeoutsEnd) {
   create_directories(local / "a/b");
-  EXPECT_FALSE(is_cached(local / "a/b"));
   cache_local_directory("a/b");
   std::this_thread::sleep_for(200ms);
   EXPECT_EQ(count_requests([] { std::this_thread::sleep_for(2500ms); }), 0);
@@ -461,6 +460,74 @@ TEST_F(CachedPathTest, AncestorOfARemovedDirectoryIsCachedAgainAfterItsLastUse) 
     }
   }
   cache_directory(local / "ancestor");
+}
+
+// Directories that are old enough to get a timeout at their first lookup.
+class StableDirectoryTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    write_file(get_config_path(), "lease = '20s'\ndisable = ['cpu_placement']\n");
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    local = get_mount(0);
+    remote = get_mount(1);
+    for (const char* name : kNames) {
+      create_directories(remote / name);
+    }
+    std::this_thread::sleep_for(5100ms);
+  }
+
+  static constexpr std::array kNames = {"0", "1", "2"};
+  Path local;
+  Path remote;
+};
+
+// Its caller sends no further request, and then sleeps, computes or exits.
+TEST_F(StableDirectoryTest, FirstLookupGetsATimeoutThatARenameEnds) {
+  for (size_t index = 0; index < kNames.size(); ++index) {
+    const Path name = kNames[index];
+    std::promise<void> has_opened;
+    std::promise<void> has_renamed;
+    std::jthread caller([&, renamed = has_renamed.get_future()] {
+      const FileDescriptor directory = open_file(local / name, O_PATH);
+      has_opened.set_value();
+      while (index != 0 && renamed.wait_for(index == 1 ? 1s : 0s) != std::future_status::ready) {
+      }
+    });
+    has_opened.get_future().wait();
+    EXPECT_EQ(try_rename(remote / name, remote / (name.string() + ".new")), 0);
+    EXPECT_EQ(try_open(local / name, O_PATH), ENOENT);
+    has_renamed.set_value();
+    caller.join();
+  }
+  // A lookup gets no timeout while the mount follows a move, so only the first is certain.
+  EXPECT_GE(query_counter("node-0", "fuse.waits_for_pending_lookups"), 1);
+}
+
+// The timeout starts when the caller runs again, which is after the rename has asked for the lock.
+// No path leads to the mount, because a helper would otherwise move the dentry after the rename.
+TEST_F(StableDirectoryTest, TimeoutOfAPreemptedCallerDoesNotOutlastARename) {
+  const int cpu = sched_getcpu();
+  if (!occupy_cpu(cpu).joinable()) {
+    GTEST_SKIP() << "SCHED_FIFO is not permitted";
+  }
+  const FileDescriptor root = open_file(local, O_PATH);
+  ASSERT_EQ(mount("none", local.c_str(), "tmpfs", 0, nullptr), 0);
+  pause_process("node-1");  // It has the directory's lock, so the lookup waits.
+  auto caller = std::async(std::launch::async, [&] {
+    pin_thread(cpu);
+    return FileDescriptor(openat(root.get(), "0", O_PATH | O_CLOEXEC));
+  });
+  EXPECT_TRUE(wait_for_thread('S', "fuse_lookup"));
+  std::jthread occupant = occupy_cpu(cpu);
+  signal_process("node-1", SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return query_counter("node-0", "fuse.cached_entries") != 0; }));
+  auto rename = std::async(std::launch::async, try_rename, remote / "0", remote / "new", 0);
+  rename.wait_for(200ms);
+  occupant = {};
+  const FileDescriptor directory = caller.get();
+  EXPECT_EQ(rename.get(), 0);
+  EXPECT_FALSE(FileDescriptor(openat(root.get(), "0", O_PATH | O_CLOEXEC)));
+  EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ class LookupHandler {
   Task<Status> look_up_entry(Request& request, const Credentials& caller, EntryName entry,
                              NodeTable::Clock::time_point start_time);
   Task<Status> reply_to_lookup(Request& request, EntryName entry, const Attributes& attributes,
-                               NodeTable::Clock::time_point start_time);
+                               NodeTable::Clock::time_point start_time, NodeId hashed_directory,
+                               std::optional<EntryCache::Epoch> epoch);
 
   MountContext& context_;
   MovedDirectories& moved_directories_;

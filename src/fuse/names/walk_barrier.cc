@@ -14,10 +14,6 @@ constexpr Duration kThreadTimeout = std::chrono::seconds(2);
 // can count the time for which its processor is descheduled.
 constexpr uint64_t kMaxStepTimeNs = 200'000'000;
 
-uint64_t read_cpu_time_ns(pid_t thread_id) {
-  return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
-}
-
 bool is_runnable_or_in_request(pid_t thread_id) {
   return find_status_value(read_thread_file(thread_id, "status"), "State").starts_with('R') ||
          read_thread_file(thread_id, "stack").find(" fuse_") != std::string::npos;

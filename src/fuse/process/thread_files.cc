@@ -98,16 +98,21 @@ uint64_t parse_effective_capabilities(std::string_view status) {
   return std::strtoull(std::string(find_status_value(status, "CapEff")).c_str(), nullptr, 16);
 }
 
+uint64_t read_cpu_time_ns(pid_t thread_id) {
+  return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
+}
+
+bool has_scheduler_statistics() {
+  return static_cast<bool>(open_thread_file(getpid(), "schedstat"));
+}
+
 // Unlike "stat" and "syscall", these two files take no lock that a thread holds during a request.
 Task<bool> wait_until_thread_sleeps(pid_t thread_id) {
   // Far more CPU time than a thread needs to send a request or to apply a reply.
   constexpr uint64_t kMaxRunTimeNs = 5'000'000;
-  if (!open_thread_file(getpid(), "schedstat")) {
+  if (!has_scheduler_statistics()) {
     co_return false;
   }
-  const auto read_cpu_time_ns = [=] {
-    return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
-  };
   const auto read_sleep_count = [=]() -> std::optional<std::string> {
     const std::string status = read_thread_file(thread_id, "status");
     if (!find_status_value(status, "State").starts_with('R')) {
@@ -116,8 +121,9 @@ Task<bool> wait_until_thread_sleeps(pid_t thread_id) {
     return std::string(find_status_value(status, "voluntary_ctxt_switches"));
   };
   const std::optional<std::string> sleep_count = read_sleep_count();
-  const uint64_t end_time_ns = read_cpu_time_ns() + kMaxRunTimeNs;
-  while (sleep_count && read_sleep_count() == sleep_count && read_cpu_time_ns() < end_time_ns) {
+  const uint64_t end_time_ns = read_cpu_time_ns(thread_id) + kMaxRunTimeNs;
+  while (sleep_count && read_sleep_count() == sleep_count &&
+         read_cpu_time_ns(thread_id) < end_time_ns) {
     co_await sleep_for(kPollInterval);
   }
   co_return true;

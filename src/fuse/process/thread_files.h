@@ -41,6 +41,10 @@ std::string_view find_status_value(std::string_view status, std::string_view key
 // Returns a mask of the capabilities in the thread's own user namespace.
 uint64_t parse_effective_capabilities(std::string_view status);
 
+// Returns 0 if the thread has exited, or the kernel has no scheduler statistics.
+uint64_t read_cpu_time_ns(pid_t thread_id);
+bool has_scheduler_statistics();
+
 // Also returns once the thread has used 5 ms of CPU time. Returns false at once if the kernel has
 // no scheduler statistics.
 Task<bool> wait_until_thread_sleeps(pid_t thread_id);

@@ -1,0 +1,52 @@
+# Callers get the timeouts of entries
+
+## Problem
+
+[The directory cache](directory-cache.md) gave timeouts only to a helper thread, which cost as much as 20 lookups. So it cached only directories with 12 lookups in 250 ms,
+and at most eight helpers started in a second. A mailbox that gets one message is walked three times, and never qualified. With 64 nodes and callers that are not
+bound to their CPUs, the helpers were 5.5% of a node's CPU time, because each concurrent reply with timeout 0 undid their work.
+
+## Design
+
+The helper existed so that the node knows when a timeout has started. A caller shows that too: a walk through a directory checks its permissions next, and
+[since the attributes are uncached](bugs/331-late-attribute-timeout.md) that always sends GETATTR. So any lookup may get a timeout, and is *pending* until its thread's next GETATTR or LOOKUP.
+A revocation waits for the pending lookups of its directories, and then ends the timeouts as before. The pending threads are in shared memory, so a restarted process waits for them too.
+
+A call can end with the lookup, as an `O_PATH` open or a walk into a submount does. Only a revocation then asks procfs:
+
+| The thread | Has started the timeout if |
+| --- | --- |
+| Has exited | Always |
+| Sleeps | Its stack has no frame of a FUSE lookup, or it waits for another reply |
+| Runs, and never sleeps | The kernel has the inode, and the thread's CPU time has since advanced 50 times. Only a few hundred instructions remain after the inode's allocation |
+| Is runnable without a CPU | It may not have. The change waits, as it would for a kernel lock of that thread |
+
+The third row is the only inference. It counts updates and not time, because a descheduled virtual CPU can add any time at once. If it were wrong, the helper that follows the move would still correct the dentry.
+
+- **A first lookup reads the name twice.** A directory without a node has no watch, so it could move between the read and the reply. The second read is under a temporary watch, and needs no message.
+- **A young directory still needs 12 lookups.** A timeout costs the next rename, `rmdir` or `chmod` a helper thread, and `tar`, `rsync` and temporary directories have those within seconds.
+- **The list of revoked entries has no size limit any more.** It had 256 slots, which one rejoin now exceeds. `RenameGuard` reads it from its end, and compares epochs instead of coarse times, so a thread's own `rmdir` does not make its next lookups read its stack.
+- **After one wait for an expiry, the mount grants nothing for a minute.** `rm -r` through a covered mount would otherwise wait 2 s for each directory.
+
+## Results
+
+FUSE requests, on a machine with a load average above 100. The first two rows include the benchmark's verification.
+
+| For one message | Helper | Callers |
+| --- | --- | --- |
+| One shared directory, 4 nodes with 8 mounts, 1,200 a second | 31.4, and 0.04 helper threads | 31.1, and none |
+| 1,000 Maildirs with consumers, 4 nodes with 4 mounts, 600 a second | 101.9, and 0.17 helper threads | 86.6, and none |
+| Dovecot LMTP: uniform; Zipf | 344; 302 | 322; 285 |
+| Postfix, Zipf, with mailboxes that are partly under 5 s old | 62 | 58 |
+
+## Wrong guesses
+
+- LMTP was expected to lose a third of its requests. The helper had already cached most of its paths. Of 360 requests, 192 are GETATTR, 71 GETXATTR and only 29 LOOKUP.
+- The first version read `/proc/TID/syscall` and `stack` in the event loop. Both wait for `exec_update_lock`, and `execve` holds that while it closes descriptors, which sends FLUSH.
+  That is safe only for a thread that is known to wait in another request. A helper thread reads them now.
+- The first test of a preempted caller passed without the wait, because the move's helper corrected the dentry afterwards. It now covers the mount, and failed in 3 of 4 runs without the wait.
+
+## Tests
+
+`StableDirectoryTest`. The 294 cluster tests of directories, renames, mounts and restarts also ran once with every directory counted as old, and showed no difference but the earlier caching.
+No test has a lookup that is pending across a restart.
