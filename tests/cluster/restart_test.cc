@@ -450,6 +450,8 @@ TEST_F(RestartTest, SuccessorRefusesAnImageWithoutItsDurableRecords) {
   write_file(get_mount(0) / "file", "durable");
   kill_processes({"block"});
   copy_image(copy / get_image_path().filename(), get_image_path().parent_path());
+  // If the boot id has advanced since the copy, this file would make the server refuse it first.
+  run_checked_command({"find", get_directory(), "-maxdepth", "1", "-name", "boot-id-*", "-delete"});
   crash_node_process("node-0");
   start_daemon("block", {"block-server", get_image_path()});
   EXPECT_TRUE(wait_until([&] {
