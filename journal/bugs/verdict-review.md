@@ -61,13 +61,40 @@ No other fault test had a limit, timing or seed changed, except these, which wer
 - `CoordinatorWaitsForALeaseAfterATakeover` went with that wait, which the high-water marks replace.
 - `run-in-vm` has 1,500 s in place of 900 for its added steps.
 
-## Clauses without a test of their own
+## Clauses that had no test of their own
 
-- 59: the two cases of a local move.
-- 30: asynchronous reads and locks from `SEEK_END` on a paused node, the old size after a race, and the old size and data of `sendfile` there.
-- 29: EINTR of a hidden caller's `ftruncate`. 123: its EFAULT. 95: the interleaved append.
-- 163: 32-bit programs and overlayfs. 110: the sizes of an unreachable mount.
-- The tests of the append offset, of `RWF_NOAPPEND` and of 61 assert what still holds, and pass whether or not the wrong result occurs.
+| Bug | Clause | Test |
+| --- | --- | --- |
+| 30 | An asynchronous read, a lock from `SEEK_END` and `sendfile` on a paused node | `PausedSizeLimitTest`. io_uring's first read of a mount waits for a POLL request, so the test sends that before the pause |
+| 29 | EINTR of a hidden caller's `ftruncate` | The same suite. In a few percent of the runs on a saturated machine the rejoin raises the size first, and the call succeeds |
+| 123, 95 | EFAULT from a mapped last page; the interleaved append | `BlockedSizeLimitTest`. Linux 7.3 gave the EFAULT |
+| 163 | 32-bit programs and overlayfs | `ReadIntoAnUnknownBufferIsRefusedUnlessTheKernelPinsIt`, also on Linux 6.1 |
+| 110 | The sizes of an unreachable mount | `SizeInTheKernelOnlyRisesAndReadsStayRight` |
+
+Three cases need a race that no test can hold open, and are tested only through their sibling with the same cause: a local move in 59, the old size after a race in 30, and the old data of `sendfile`.
+The tests of the append offset, of `RWF_NOAPPEND` and of 61 assert what still holds, and pass whether or not the wrong result occurs.
+
+## The fixes' tests on 8ce94b6
+
+Today's `cluster_test` ran with that release's program in place of `build/tandemfs`, on Linux 7.3 unless stated.
+
+| Fix | Fails on 8ce94b6 | With |
+| --- | --- | --- |
+| Refusals: 57, 64, 183, 211 | All seven of `UnidentifiedCallerTest` | The call or the mount succeeds |
+| 7 | Seven of `SupervisorDeathTest`; `CommandOfTheDeploymentGuideProtectsItsMountPoint` | ENOTCONN; the write succeeds |
+| 11, 170 | Four of `HighWaterMarkTest.OlderImageIsRefused*` | The older image is served |
+| 169; the fence of `take-over` | `RestoredCopyMountsBesideAWaitingNodeWithALockHolder`; `FailoverTest.MountsSurviveATakeoverFromACrashedHost` | Only an unknown command and option, which says nothing about the bug |
+| 25; 58 | `NewOwnerCanChangeTheModeOfAnInodeThatTheNodeHasNotOpened`; `DescriptorHasNoOldAclOnAPausedNode` | EPERM; the old ACL |
+| 55 | `RacedRemovalTest` | ESTALE in the live directory |
+| 163, on Linux 6.1 | `ReadIntoAnUnknownBufferIsRefusedUnlessTheKernelPinsIt` | The read is served |
+| 196 | `ExistingFileIsNotMissingWhileItsMountIsReplaced` | ENOENT |
+| 197 | Four of `SharedFileNodeTest`, and one that reads a new counter | A missed event, a granted lease, EBUSY |
+| 208; 215 | Both of `BlockedTemporaryFileTest`; `TruncatedMappingTest` | A hang; 4 timeouts |
+| Checksums | `DamagedDataTest.SymbolicLinkFailsAndCanBeRemoved` | No EIO |
+| Memory of exited threads | `ExitedThreadsKeepNoMemory` | 29 MB against a limit of 13 |
+| The cost of a rejoin | Three of `NodeScalingTest` | Only a counter that the release lacks. [Its entry](../rejoin-cost.md) has the stalls |
+
+The entries of [205](205-paused-root-holder-fails-sendfile.md) and of [directory times](../directory-times.md) record their own runs.
 
 The table of [restarts](../../docs/restarts.md#what-callers-see) has two older cases of EIO after a call has taken effect. They never had a bug number, and are now the open bug [250](250-eio-after-a-call-took-effect.md).
 

@@ -13,20 +13,25 @@
 
 namespace tandemfs {
 
-// A write of one zero byte at offset 0. Until this object is destroyed, it holds the file's i_rwsem
-// in a page fault, before its first request.
+// A write of `prefix_bytes` zero bytes and one more, at offset 0 or by O_APPEND. Until this object
+// is destroyed, it holds the file's i_rwsem in a page fault on the last byte. Without a prefix,
+// that is before its first request. `prefix_bytes` is a multiple of the page size.
 class BlockedWrite {
  public:
   static bool is_permitted() { return static_cast<bool>(open_fault_handler()); }
 
-  explicit BlockedWrite(const FileDescriptor& file) {
+  explicit BlockedWrite(const FileDescriptor& file, size_t prefix_bytes = 0)
+      : buffer_(FileDescriptor(), prefix_bytes + kPageBytes, PROT_READ,
+                MAP_PRIVATE | MAP_ANONYMOUS) {
     uffdio_api api{.api = UFFD_API};
-    uffdio_register region{.range = {std::bit_cast<uintptr_t>(buffer_.get_address()), kPageBytes},
-                           .mode = UFFDIO_REGISTER_MODE_MISSING};
+    uffdio_register region{
+        .range = {std::bit_cast<uintptr_t>(buffer_.get_address()) + prefix_bytes, kPageBytes},
+        .mode = UFFDIO_REGISTER_MODE_MISSING};
     EXPECT_EQ(ioctl(fault_handler_.get(), UFFDIO_API, &api), 0);
     EXPECT_EQ(ioctl(fault_handler_.get(), UFFDIO_REGISTER, &region), 0);
-    writer_ = std::jthread(
-        [this, &file] { EXPECT_EQ(pwrite(file.get(), buffer_.get_address(), 1, 0), 1); });
+    writer_ = std::jthread([this, &file, length = prefix_bytes + 1] {
+      EXPECT_EQ(pwrite(file.get(), buffer_.get_address(), length, 0), length);
+    });
     pollfd fault{.fd = fault_handler_.get(), .events = POLLIN};
     EXPECT_EQ(poll(&fault, 1, 60'000), 1);
   }
@@ -36,7 +41,7 @@ class BlockedWrite {
     return FileDescriptor(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK)));
   }
 
-  const Mapping buffer_{FileDescriptor(), kPageBytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS};
+  const Mapping buffer_;
   std::jthread writer_;
   const FileDescriptor fault_handler_ = open_fault_handler();  // Its close ends the fault.
 };

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <thread>
 
+#include "cluster/caller_32.h"
 #include "cluster/hidden_callers.h"
 #include "cluster/kernel_version.h"
 
@@ -132,6 +133,23 @@ TEST_F(ForkingReaderTest, ReadIntoAnUnknownBufferIsRefusedUnlessTheKernelPinsIt)
       });
     });
   }
+#ifdef __x86_64__
+  if (Caller32::is_supported()) {
+    expect_result([&] { return Caller32().read_from_start(file.get(), buffer); });
+  }
+#endif
+  run_in_parallel(1, [&](size_t) {
+    const Path overlay = get_directory() / "overlay";
+    std::filesystem::create_directory(overlay);
+    mount_private_tmpfs(overlay);
+    const std::string options = "lowerdir=" + get_mount(0).string() + ':' + overlay.string();
+    ASSERT_EQ(get_errno(mount("none", overlay.c_str(), "overlay", MS_RDONLY, options.c_str())), 0);
+    const FileDescriptor lower_file = open_file(overlay / "file", O_RDONLY);
+    expect_result([&] {
+      const ssize_t byte_count = read(lower_file.get(), buffer.data(), buffer.size());
+      return byte_count < 0 ? -errno : byte_count;
+    });
+  });
   EXPECT_EQ(read_log("node-0").find("need Linux 6.12") == std::string::npos,
             does_kernel_pin_buffers());
 }

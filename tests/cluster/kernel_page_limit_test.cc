@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <linux/magic.h>
-#include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/vfs.h>
 
@@ -19,13 +18,6 @@ using KernelPageLimitTest = PageCacheTest;
 bool is_on_ext4(const Path& path) {
   struct statfs statistics{};
   return statfs(path.c_str(), &statistics) == 0 && statistics.f_type == EXT4_SUPER_MAGIC;
-}
-
-// Sends no request.
-int get_kernel_size(const FileDescriptor& file) {
-  int byte_count = -1;
-  EXPECT_EQ(ioctl(file.get(), FIONREAD, &byte_count), 0);
-  return byte_count;
 }
 
 TEST_F(KernelPageLimitTest, OnlyANewPrivateMappingIsSureToSeeAWriteAsOnExt4) {

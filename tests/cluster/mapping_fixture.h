@@ -2,6 +2,7 @@
 
 // Two nodes that use one file through the kernel's cached pages and size.
 
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 
@@ -53,6 +54,13 @@ inline std::string send_file(const FileDescriptor& file, off_t offset = 0) {
   const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
   EXPECT_GE(sendfile(copy.get(), file.get(), &offset, 16 * kMebibyte), 0);
   return read_contents(copy);
+}
+
+// Sends no request.
+inline int get_kernel_size(const FileDescriptor& file) {
+  int byte_count = -1;
+  EXPECT_EQ(ioctl(file.get(), FIONREAD, &byte_count), 0);
+  return byte_count;
 }
 
 // Sends no lookup.

@@ -5,7 +5,7 @@
 
 #include <boost/scope_exit.hpp>
 
-#include "cluster/local_cluster.h"
+#include "cluster/mapping_fixture.h"
 
 namespace tandemfs {
 namespace {
@@ -28,6 +28,20 @@ TEST_F(UnreachableMountTest, ChangedModeGivesEioUntilTheMountIsReachable) {
     EXPECT_EQ(get_errno(faccessat(root.get(), "unchanged", R_OK, 0)), 0);
   }
   EXPECT_EQ(get_status(changed).st_mode, S_IFREG | 0400);
+}
+
+TEST_F(UnreachableMountTest, SizeInTheKernelOnlyRisesAndReadsStayRight) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(0) / "file", "old");
+  const FileDescriptor writer = open_file(get_mount(0) / "file", O_WRONLY);
+  const FileDescriptor reader = open_file(get_mount(1) / "file", O_RDONLY);
+  ASSERT_EQ(mount("cover", get_mount(1).c_str(), "tmpfs", 0, nullptr), 0);
+  BOOST_SCOPE_EXIT_ALL(&) { EXPECT_EQ(umount2(get_mount(1).c_str(), MNT_DETACH), 0); };
+  write_range(writer, 3, "new");
+  EXPECT_EQ(get_kernel_size(reader), 6);
+  ASSERT_EQ(ftruncate(writer.get(), 2), 0);
+  EXPECT_EQ(get_kernel_size(reader), 6);
+  EXPECT_EQ(read_range(reader, 0, 6), "ol");
 }
 
 }  // namespace
