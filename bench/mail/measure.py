@@ -24,7 +24,7 @@ from servers import MAIL_USER_ID, Dovecot, Postfix, SubmissionClient, create_mai
 from volumes import Volume, create_temporary_directory, run_command, start_volume, wait_until
 
 DELIVERY_TIMEOUT_SECONDS = 300
-DEFAULT_STEPS = ["flush", "postfix", "lmtp", "single", "imap", "tree"]
+DEFAULT_STEPS = ["flush", "large", "postfix", "lmtp", "single", "imap", "tree"]
 COLUMNS = {"FUSE": "fuse.requests", "commits": "journal.transactions",
            "flushes": "journal.durable_writes", "locks": "lock.client.requests",
            "block": "block.client.requests", "CPU us": "cpu_us"}
@@ -131,6 +131,18 @@ class Benchmark:
                 for _ in range(200):
                     file.write(bytes(4096))
                     os.fsync(file.fileno())
+
+    def measure_large(self) -> None:
+        content, file_count = random.Random(self.options.seed).randbytes(10 << 20), 3
+        with self.measure_step("10 MiB in writes of 4 KiB, fsync", file_count):
+            for index in range(file_count):
+                with open(self.volume.mounts[0] / f"large{index}", "xb", buffering=0) as file:
+                    for offset in range(0, len(content), 4096):
+                        file.write(content[offset:offset + 4096])
+                    os.fsync(file.fileno())
+        for index in range(file_count):
+            if (self.volume.mounts[1] / f"large{index}").read_bytes() != content:
+                raise AssertionError(f"file large{index} differs from what was written")
 
     def measure_postfix(self) -> None:
         self.measure_deliveries("Postfix", self.postfix)
