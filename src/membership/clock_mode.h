@@ -15,13 +15,15 @@ constexpr std::string_view get_clock_mode_name(ClockMode mode) {
   return mode == ClockMode::kContinuous ? "continuous" : "stoppable";
 }
 
-// How a node confirms its admission.
+// How a node confirms its admission, and what its callers wait for.
 struct ClockReport {
   ClockMode declared_mode = ClockMode::kStoppable;
   // Nonzero once a coordinator has let the current admission trust its lease.
   uint16_t trusts_lease = 0;
   // The share of about the last second in which a call waited for a ping.
-  uint16_t ping_wait_percent = 0;
+  uint8_t ping_wait_percent = 0;
+  // The same for renames between directories, on the mount with the largest share.
+  uint8_t serial_section_percent = 0;
 };
 
 }  // namespace tandemfs

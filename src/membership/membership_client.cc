@@ -98,6 +98,10 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   }
 
   void record_ping_wait(Instant start_time) override { ping_waits_.record_wait(start_time); }
+  void record_serial_section(size_t mount_index, Instant start_time) override {
+    serial_sections_.resize(std::max(serial_sections_.size(), mount_index + 1));
+    serial_sections_[mount_index].record_wait(start_time);
+  }
 
   Task<> wait_for_lease() override {
     while (!has_lease()) {
@@ -200,10 +204,19 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .retained_space = local_retained_space_,
             .clock = {.declared_mode = config_.clock_mode,
                       .trusts_lease = trusted_lease_end_ != Instant::min(),
-                      .ping_wait_percent = ping_waits_.update_percent()},
+                      .ping_wait_percent = ping_waits_.update_percent(),
+                      .serial_section_percent = update_serial_section_percent()},
             .machine = config_.machine,
             .last_admission = last_admission_,
             .abandonment_reason = abandonment_reason_};
+  }
+
+  uint8_t update_serial_section_percent() {
+    uint8_t percent = 0;
+    for (WaitShareMeter& meter : serial_sections_) {
+      percent = std::max(percent, meter.update_percent());
+    }
+    return percent;
   }
 
   void handle_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) override {
@@ -321,6 +334,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   Instant lease_end_ = Instant::min();
   Instant trusted_lease_end_ = Instant::min();
   WaitShareMeter ping_waits_;
+  std::vector<WaitShareMeter> serial_sections_;  // By mount.
   std::optional<Error> refusal_;
   Error connect_error_{ETIMEDOUT, {}};
   bool has_authenticated_ = false;

@@ -59,6 +59,8 @@ class MembershipClient {
   virtual Instant get_trusted_lease_end() const = 0;
   // For `status`: a call has waited from `start_time` until now for a ping.
   virtual void record_ping_wait(Instant start_time) = 0;
+  // The same for a request during which the kernel runs no other rename of that mount.
+  virtual void record_serial_section(size_t mount_index, Instant start_time) = 0;
 
   // Makes `geometry` visible in the status of the lock servers.
   virtual void report_geometry(KnownGeometry geometry) = 0;

@@ -17,10 +17,10 @@ class WaitShareMeter {
   }
 
   // Returns the share in the last complete interval, which is at least a second long.
-  uint16_t update_percent() {
+  uint8_t update_percent() {
     const Instant now = get_time();
     if (const Duration elapsed = now - interval_start_; elapsed >= std::chrono::seconds(1)) {
-      percent_ = static_cast<uint16_t>(100 * std::exchange(covered_time_, {}) / elapsed);
+      percent_ = static_cast<uint8_t>(100 * std::exchange(covered_time_, {}) / elapsed);
       interval_start_ = now;
     }
     return percent_;
@@ -30,7 +30,7 @@ class WaitShareMeter {
   Instant interval_start_ = get_time();
   Instant last_wait_end_ = interval_start_;
   Duration covered_time_{};
-  uint16_t percent_ = 0;
+  uint8_t percent_ = 0;
 };
 
 }  // namespace tandemfs

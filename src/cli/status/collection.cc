@@ -20,6 +20,9 @@ using Reply = Result<LockServerStatus>;
 // For each of the lock servers, the volume and the paths.
 constexpr std::chrono::seconds kQueryTimeout(2);
 constexpr int kMinLimitingPingWaitPercent = 20;
+// The kernel also holds its locks for the lookups before each rename, which take about half as
+// long.
+constexpr int kMinLimitingSerialSectionPercent = 50;
 
 Result<View> find_newest_view(const std::vector<Reply>& replies) {
   std::optional<View> newest;
@@ -95,6 +98,7 @@ Json describe_nodes(const std::vector<Reply>& replies, const View& view) {
           get_clock_mode_name(is_granted ? ClockMode::kContinuous : clock.declared_mode);
       node["relies_on_power_fence"] = is_granted;
       node["ping_wait_percent"] = clock.ping_wait_percent;
+      node["serial_section_percent"] = clock.serial_section_percent;
       if (member.remaining_lease_ns >= 0) {
         node["lease_ms"] = to_milliseconds(Duration(member.remaining_lease_ns));
       }
@@ -113,6 +117,13 @@ Json list_hints(const Json& nodes) {
       hints.push_back(fmt::format(
           "node {} waits for pings {}% of the time; set clock_mode = \"continuous\" if its machine "
           "is never stopped together with its clock, or configure a power fence",
+          node["id"].dump(), percent));
+    }
+    if (const int percent = node.value("serial_section_percent", 0);
+        percent >= kMinLimitingSerialSectionPercent) {
+      hints.push_back(fmt::format(
+          "a mount of node {} spends {}% of the time in its serial section, renaming one file at a "
+          "time; start its programs with libtandemfs-preload.so, or add mount points",
           node["id"].dump(), percent));
     }
   }

@@ -399,6 +399,10 @@ class ClusterFileSystem final : public FileSystem {
     return supervisor_.run_in_session(compute_volume_statistics);
   }
 
+  void record_serial_section(size_t mount_index, Instant start_time) override {
+    node_.membership->record_serial_section(mount_index, start_time);
+  }
+
   bool is_stalled() const override {
     return supervisor_.find_session() == nullptr || !node_.membership->has_lease();
   }

@@ -169,6 +169,9 @@ class FileSystem {
   virtual Instant get_next_listing_time(InodeId directory) const = 0;
   virtual Task<Result<VolumeStatistics>> get_statistics() = 0;
 
+  // See MembershipClient::record_serial_section.
+  virtual void record_serial_section(size_t mount_index, Instant start_time) = 0;
+
   // Whether the node has no session or no lease, so that operations wait.
   virtual bool is_stalled() const = 0;
   // Also returns if the node has been refused for good. Unlike an operation, it may be cancelled.

@@ -36,6 +36,12 @@ bool is_directory_revalidation(const NodeTable& nodes, const Request& request) {
   return entry && nodes.find_hashed_directory(*entry) != 0;
 }
 
+// The kernel holds the mount's rename mutex for it. fuse_rename2_in also starts with `newdir`.
+bool is_in_serial_section(const Request& request) {
+  return (request.get_opcode() == FUSE_RENAME || request.get_opcode() == FUSE_RENAME2) &&
+         request.get_argument<fuse_rename_in>().newdir != request.get_node_id();
+}
+
 LostFileLocks& get_lost_locks(MountContext& context) {
   return context.file_system.get_file_locks().get_lost_locks();
 }
@@ -208,8 +214,12 @@ Task<> FuseSession::serve_request(ReceivedRequest received) {
       co_return;
     }
   }
+  const Instant serial_start_time = is_in_serial_section(request) ? get_time() : Instant::max();
   if (const Status status = co_await adapter_->start_handler(request); !status) {
     request.reply_with_error(status.error().code);
+  }
+  if (serial_start_time != Instant::max()) {
+    adapter_->file_system.record_serial_section(mount_index_, serial_start_time);
   }
 }
 
