@@ -352,8 +352,11 @@ class FaultDriver {
         verdict.add_violation("log", line);
       }
     }
-    if (options_.has_standby && (verdict.counts["failovers"] = cluster_.count_failovers()) == 0) {
-      verdict.add_violation("coverage", "the standby has never taken over");
+    if (options_.has_standby) {
+      verdict.counts["failovers"] = cluster_.count_failovers();
+      if (verdict.counts["failovers"] == 0) {
+        verdict.add_violation("coverage", "the standby has never taken over");
+      }
     }
     for (const std::string& name : options_.required_counters) {
       const uint64_t value = cluster_.read_node_counter(name);
