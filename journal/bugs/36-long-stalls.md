@@ -60,7 +60,25 @@ a lease is fenced as soon as a dead one. No message changes, and safety does not
 
 **Cost.** The first row. The longest single pause that a node survives is 20 ms shorter.
 
-**Open.** The rule covers a node that lacks CPU time. One behind a slow link is not fenced, and costs a waiter one round trip for each lock on its path: `SlowLinkTest` is the expected failure.
-Requiring 9 round trips for a renewal would fix that test, but a slow link of the coordinator would then fence every node. It was not built. A node that gets 9 turns in a lease and needs more than 13 also exceeds the bound.
+**Limit.** A node that gets 9 turns in a lease and needs more than 13 exceeds the bound.
 
 **Tests.** `StallTest.SlowNodeStallsOthersNoLongerThanADeadOne` is an ordinary test. `SilentNodeTest.NodeThatRunsOnlyForMomentsIsRecoveredAsSoonAsADeadOne` failed for all 8 seeds without the fix.
+
+## The slow link
+
+A node behind a slow link sends its heartbeats, and cost a waiter one round trip for each lock on its path. Requiring 9 round trips for a renewal was rejected:
+a slow link of the coordinator would fence every node. Instead the node measures its pings of each lock server. After three slow ones in a row, a revocation makes it
+return all its exclusive locks at once. It is not fenced, so its programs keep their file locks.
+
+| 12 directories, 100 ms each way | Stall |
+| --- | --- |
+| Evicting the idle exclusive locks | 3.73; 3.77; 3.78 s |
+| Also those under the guard that follows a known directory | 1.18; 1.18 s |
+
+The first version missed that the node keeps a shared guard on each directory that its kernel knows, so half of the locks were never idle. Demoting those to shared was
+rejected on paper: if that release crosses a revocation whose waiter then leaves, the node's answer can cross the grant of an upgrade. They are now released as after a revocation.
+
+With the threshold at 0, the simulator made about 200 such evictions in each seed, and 150 seeds passed. `StallTest.NodeBehindASlowLinkStallsOthersNoLongerThanADeadOne` is the former
+expected failure, with its limit. With only the link to the block server slowed, the same call did not exceed the bound, because the pages were already at home.
+
+**Limit.** A call that starts together with the slowness waits for those three pings. With a round trip near 1 s, that alone takes 3 s.

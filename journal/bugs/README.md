@@ -11,7 +11,6 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 
 | Bug | Entry |
 | --- | --- |
-| 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 
 ## Fixed, refused or settled as a limit
 
@@ -52,6 +51,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 33 | [A node with many mapped files did not rejoin](33-many-mapped-files.md) |
 | 34 | [Many callers take a node above 256 MiB](34-memory-of-many-callers.md) |
 | 35 | [A killed caller stays in a large `fallocate`](35-killed-caller-stays.md) |
+| 36 | [Overlapping faults stall for more than 3 s](36-long-stalls.md) |
 | 37 | [Local clusters selected the same port](37-local-cluster-port-race.md) |
 | 38 | [Swapped `lock_servers` hung a node, and a FUSE abort gave exit code 0](38-swapped-servers-and-fuse-abort.md) |
 | 39 | [Daemons exited for transient faults, and ran on after permanent ones](39-daemon-exits.md) |

@@ -163,6 +163,9 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
     return table_.handle_frame(stream, decoded);
   }
 
+  // A path walk on another node would need one slow round trip for each of these locks.
+  void handle_revocation_on_slow_link() override { table_.evict_exclusive_locks(); }
+
   void handle_silence(uint32_t server_id) override {
     failure_ = {ETIMEDOUT, fmt::format("lock server {} at {} is live in the view but unreachable",
                                        server_id, config_.lock_servers[server_id].to_string())};

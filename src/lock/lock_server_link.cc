@@ -14,6 +14,9 @@ constexpr int kSilentIntervalsBeforeReconnect = 5;
 // dead server from the view takes up to 0.8 leases, with a coordinator takeover.
 constexpr int kSilentIntervalsBeforeFailure = 9;
 constexpr int kConnectAttemptsPerLease = 32;
+// With a shorter round trip, a path of 20 directories passes in the time that a dead node takes.
+constexpr int kSlowRoundTripsPerLease = 32;
+constexpr int kMinSlowPingCount = 3;
 
 Counter connections("lock.client.connections");
 Counter silence_reconnects("lock.client.silence_reconnects");
@@ -54,7 +57,7 @@ Task<> LockServerLink::monitor_silence() {
     do {
       has_received_frame_ = false;
       if (stream_ != nullptr) {
-        send_lock_frame(*stream_, LockFrameType::kPing);
+        send_ping();
       }
       co_await sleep_for(lease_ / kPingsPerLease);
       silent_interval_count = has_received_frame_ ? 0 : silent_interval_count + 1;
@@ -81,7 +84,8 @@ Task<Status> LockServerLink::run_connection() {
   const auto stream = CO_TRY(co_await connect_to_service(network_, endpoint_, Service::kLock));
   connections.add();
   const ScopedConnection connection(*this, *stream);
-  send_lock_frame(*stream, LockFrameType::kPing);
+  ping_times_.clear();
+  send_ping();
   while (true) {
     const Frame frame = CO_TRY(co_await receive_frame(*stream));
     if (Status status = observer_.handle_frame(*stream, frame); !status) {
@@ -91,6 +95,28 @@ Task<Status> LockServerLink::run_connection() {
       co_return status;
     }
     has_received_frame_ = true;
+    track_round_trips(get_lock_frame_type(frame));
+  }
+}
+
+void LockServerLink::send_ping() {
+  ping_times_.push_back(get_time());
+  send_lock_frame(*stream_, LockFrameType::kPing);
+}
+
+void LockServerLink::track_round_trips(LockFrameType received_type) {
+  if (received_type == LockFrameType::kPong && !ping_times_.empty()) {
+    const Instant now = get_time();
+    if (now - ping_times_.front() <= lease_ / kSlowRoundTripsPerLease) {
+      slow_ping_count_ = 0;
+    } else if (ping_times_.front() >= counted_pong_time_) {  // One pause counts once.
+      slow_ping_count_ = std::min(slow_ping_count_ + 1, kMinSlowPingCount);
+      counted_pong_time_ = now;
+    }
+    ping_times_.pop_front();
+  } else if (received_type == LockFrameType::kRevoke && slow_ping_count_ == kMinSlowPingCount) {
+    slow_ping_count_ = 0;
+    observer_.handle_revocation_on_slow_link();
   }
 }
 

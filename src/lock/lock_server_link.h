@@ -4,6 +4,8 @@
 // exists. Silence is measured in ping intervals that this process has itself seen elapse, so a
 // pause of any length counts as at most one.
 
+#include <deque>
+
 #include "lock/lock_protocol.h"
 #include "runtime/task_scope.h"
 
@@ -22,6 +24,8 @@ class LockServerLink {
     virtual Status handle_frame(const Stream& stream, const Frame& frame) = 0;
     // The server has been silent for 9/8 of a lease. A view drops a dead server sooner than that.
     virtual void handle_silence(uint32_t /*server_id*/) {}
+    // Follows the first revocation after three pings in a row have each taken over 1/32 of a lease.
+    virtual void handle_revocation_on_slow_link() {}
   };
 
   LockServerLink(Network& network, const ClusterConfig& config, uint32_t server_id,
@@ -36,6 +40,8 @@ class LockServerLink {
   Task<> maintain_connection();
   Task<Status> run_connection();
   Task<> monitor_silence();
+  void send_ping();
+  void track_round_trips(LockFrameType received_type);
 
   Network& network_;
   Endpoint endpoint_;
@@ -44,6 +50,9 @@ class LockServerLink {
   Observer& observer_;
   Stream* stream_ = nullptr;
   bool has_received_frame_ = false;  // In the current ping interval.
+  std::deque<Instant> ping_times_;   // Of the unanswered pings of this connection.
+  Instant counted_pong_time_{};
+  int slow_ping_count_ = 0;  // In a row.
   TaskScope tasks_;
 };
 

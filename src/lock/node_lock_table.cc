@@ -20,6 +20,7 @@ Counter sent_requests("lock.client.requests");
 Counter sent_releases("lock.client.releases");
 Counter sent_values("lock.client.sent_values");
 Counter write_backs("lock.client.write_backs");
+Counter slow_link_evictions("lock.client.slow_link_evictions");
 Counter evictions("lock.client.evictions");
 
 }  // namespace
@@ -328,13 +329,40 @@ Task<> NodeLockTable::evict_excess_locks() {
       co_await eviction_wakeup_.wait();
     }
     while (lru_list_.size() > low_watermark) {
-      evictions.add();
-      LockEntry& entry = lru_list_.front();
-      lru_list_.pop_front();
-      entry.is_evicted = true;
-      advance_entry(entry);
+      evict_entry(lru_list_.front());
     }
   }
+}
+
+void NodeLockTable::evict_exclusive_locks() {
+  slow_link_evictions.add();
+  // An eviction can reorder the list.
+  std::vector<ResourceId> resources;
+  for (const LockEntry& entry : lru_list_) {
+    if (entry.mode == LockMode::kExclusive && !entry.has_pending_step()) {
+      resources.push_back(entry.resource);
+    }
+  }
+  for (const ResourceId resource : resources) {
+    LockEntry* const entry = find_entry(resource);
+    if (entry == nullptr || !entry->is_linked() || entry->has_request()) {
+      continue;
+    }
+    if (entry->needs_contention_notice) {
+      // Its guard lasts until a revocation. The server sees an ordinary voluntary release.
+      entry->revoking_mode = LockMode::kExclusive;
+      advance_entry(*entry);
+    } else {
+      evict_entry(*entry);
+    }
+  }
+}
+
+void NodeLockTable::evict_entry(LockEntry& entry) {
+  evictions.add();
+  lru_list_.erase(lru_list_.iterator_to(entry));
+  entry.is_evicted = true;
+  advance_entry(entry);
 }
 
 }  // namespace tandemfs

@@ -48,6 +48,8 @@ class NodeLockTable {
   Task<bool> broadcast_message(ResourceId resource, ByteSpan message);
   Task<> broadcast_to_all_holders(ResourceId resource, uint64_t argument);
   void close();
+  // Returns each lock in kExclusive when it is idle, unless it is used again first.
+  void evict_exclusive_locks();
 
   // Reports the shard on `stream` and repeats its requests, unless it is already attached to that
   // stream in the epoch of `owner`. The shard's messages use the stream until detach_shard.
@@ -107,6 +109,7 @@ class NodeLockTable {
 
   void mark_recently_used(LockEntry& entry);
   Task<> evict_excess_locks();
+  void evict_entry(LockEntry& entry);
 
   Status handle_grant(const ResourceFrame& frame);
   Status handle_absorption(ResourceId resource);

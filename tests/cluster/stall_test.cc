@@ -1,6 +1,7 @@
 // How long a call waits for another node.
 
 #include "known_bugs/fault_fixture.h"
+#include "known_bugs/tcp_proxy.h"
 
 namespace tandemfs {
 namespace {
@@ -29,6 +30,22 @@ TEST_F(StallTest, SlowNodeStallsOthersNoLongerThanADeadOne) {
   const auto stall = steady_clock::now() - start_time;
   signal_process("node-0", SIGCONT);
   ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_LE(stall, kMaxStall) << stall / 1ms << " ms";
+}
+
+TEST_F(StallTest, NodeBehindASlowLinkStallsOthersNoLongerThanADeadOne) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const Endpoint server = read_cluster_config().lock_servers.front();
+  TcpProxy proxy({server.host, 0}, server);
+  start_node(1, {format_lock_servers_flag({proxy.get_endpoint()})});
+  ASSERT_TRUE(wait_for_mount(1));
+  const Path directory = "a/b/c/d/e/f/g/h/i/j/k/l";
+  fs::create_directories(get_mount(1) / directory);
+  proxy.set_delay(100ms);
+  const auto start_time = steady_clock::now();
+  ASSERT_EQ(wait_for_result(start_write(get_mount(0) / directory / "file"), 60s), 0);
+  const auto stall = steady_clock::now() - start_time;
+  RecordProperty("stall_ms", static_cast<int>(stall / 1ms));
   EXPECT_LE(stall, kMaxStall) << stall / 1ms << " ms";
 }
 
