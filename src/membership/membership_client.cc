@@ -21,6 +21,7 @@ namespace {
 
 // One failed handshake may be a server that exited during it.
 constexpr size_t kKeyRefusalsPerServer = 3;
+constexpr int kSlowServerFactor = 8;
 
 Gauge admission_gauge("node.is_admitted");
 
@@ -177,14 +178,28 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     return fmt::format("no admission from the coordinator, lock server {}", view.coordinator);
   }
 
-  uint32_t find_silent_servers() const {
+  ServerMask find_silent_servers() const {
     const Instant latest_reply_time =
         std::ranges::max_element(links_, {}, &ServerLink::get_reply_time)->get_reply_time();
-    uint32_t mask = 0;
+    ServerMask mask = 0;
     for (uint32_t server_id = 0; const ServerLink& link : links_) {
       if (latest_reply_time - link.get_reply_time() > timing_.recent_heartbeat_age) {
-        mask |= 1U << server_id;
+        mask |= get_server_bit(server_id);
       }
+      ++server_id;
+    }
+    return mask;
+  }
+
+  // The comparison excludes a delay of this node, and a load that all servers share.
+  ServerMask find_slow_servers() const {
+    const Duration shortest_round_trip =
+        std::ranges::min_element(links_, {}, &ServerLink::get_round_trip)->get_round_trip();
+    const Duration limit =
+        std::max(timing_.slow_round_trip, kSlowServerFactor * shortest_round_trip);
+    ServerMask mask = 0;
+    for (uint32_t server_id = 0; const ServerLink& link : links_) {
+      mask |= link.get_round_trip() > limit ? get_server_bit(server_id) : 0;
       ++server_id;
     }
     return mask;
@@ -198,6 +213,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .keeps_file_locks = keeps_file_locks_,
             .has_reclaimed_file_locks = has_reclaimed_file_locks_,
             .silent_server_mask = find_silent_servers(),
+            .slow_server_mask = find_slow_servers(),
             .geometry = geometry_,
             .durable_record = durable_record_,
             .incarnation = incarnation_,

@@ -4,11 +4,13 @@
 
 #include <list>
 
+#include "base/counter.h"
 #include "base/gauge.h"
 #include "format/incarnation.h"
 #include "membership/coordinator.h"
 #include "membership/final_heartbeat_keeper.h"
 #include "membership/server_link.h"
+#include "membership/slowness_monitor.h"
 #include "membership/standby_witness.h"
 
 namespace tandemfs {
@@ -18,6 +20,7 @@ namespace {
 constexpr size_t kMaxPeerCount = size_t{2} * (kMaxNodeCount + kMaxLockServerCount);
 constexpr size_t kMaxSendBufferBytes = 64 * kKibibyte;
 
+Counter slow_handover_counter("membership.slow_server_handovers");
 Gauge coordinator_gauge("membership.is_coordinator");
 Gauge availability_gauge("membership.is_cluster_available");
 Gauge standby_gauge("membership.is_standby_missing");
@@ -105,7 +108,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   }
 
   Task<> hand_over() override {
-    is_handing_over_ = true;
+    is_exiting_ = is_handing_over_ = true;
     const Instant deadline = get_time() + timing_.handover_timeout;
     co_await leave_view(deadline);
     while (get_time() < deadline &&
@@ -251,6 +254,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
         request_heartbeats();
       }
       peers_.close_idle_connections();
+      if (!is_exiting_) {
+        stand_aside_while_slow();
+      }
       if (coordinator_) {
         coordinator_->handle_tick();
       }
@@ -258,6 +264,22 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
                                 !find_refusing_node() && !marks_.get_problem();
       availability_gauge.set(is_available ? 1 : 0);
       standby_gauge.set(standby_witness_.is_standby_missing() ? 1 : 0);
+    }
+  }
+
+  void stand_aside_while_slow() {
+    const bool is_slow = slowness_monitor_.should_stand_aside();
+    if (std::exchange(is_handing_over_, is_slow) != is_slow) {
+      spdlog::warn("lock server {} {}", server_id_,
+                   is_slow ? "hands its shards over, because most nodes find it slow"
+                           : "asks for its shards again");
+      slow_handover_counter.add(is_slow ? 1 : 0);
+      request_heartbeats();
+    }
+    if (coordinator_ && is_slow) {
+      coordinator_->resign();
+    } else if (coordinator_) {
+      coordinator_->withdraw_resignation();
     }
   }
 
@@ -371,9 +393,11 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   MarkKeeper marks_;
   FinalHeartbeatKeeper final_heartbeats_;
   StandbyWitness standby_witness_;
+  SlownessMonitor slowness_monitor_{peers_, timing_, server_id_};
   Coordinator* coordinator_ = nullptr;
   bool has_connected_ = false;
   bool is_handing_over_ = false;
+  bool is_exiting_ = false;
   Error failure_;
   Event has_failed_;
 

@@ -87,20 +87,21 @@ struct Heartbeat {
   uint32_t id = 0;        // The node id or the lock-server id.
   uint32_t join_count = 0;
   uint32_t heard_node_count = 0;          // Of a lock server.
-  uint32_t is_handing_over = 0;           // Of a lock server that exits once the view omits it.
+  uint32_t is_handing_over = 0;           // Of a lock server that is about to exit, or is slow.
   uint16_t keeps_file_locks = 0;          // Of a node that accepts no admission once it is absent.
   uint16_t has_reclaimed_file_locks = 0;  // Of a node, under the admission of its latest join.
   // Of a node: a bit for each lock server that has been silent while another has answered.
-  uint32_t silent_server_mask = 0;
-  KnownGeometry geometry;        // Of a node.
-  RecordVersion durable_record;  // Of a node: the latest that a coordinator has reported to it.
-  uint64_t incarnation = 0;      // Of a node: that of the volume when it first read it.
-  MarkReport mark_report;        // Of a lock server.
-  NodeMask connected_nodes;      // Of a lock server: those with a membership connection to it.
-  RetainedSpace retained_space;  // Of a node: in the ledgers that it holds.
-  ClockReport clock;             // Of a node.
-  MachineIdentity machine;       // Of a node.
-  Registration last_admission;   // Of a node: zeros before the first of this process.
+  ServerMask silent_server_mask = 0;
+  ServerMask slow_server_mask = 0;  // Of a node: those that answer much later than another.
+  KnownGeometry geometry;           // Of a node.
+  RecordVersion durable_record;     // Of a node: the latest that a coordinator has reported to it.
+  uint64_t incarnation = 0;         // Of a node: that of the volume when it first read it.
+  MarkReport mark_report;           // Of a lock server.
+  NodeMask connected_nodes;         // Of a lock server: those with a membership connection to it.
+  RetainedSpace retained_space;     // Of a node: in the ledgers that it holds.
+  ClockReport clock;                // Of a node.
+  MachineIdentity machine;          // Of a node.
+  Registration last_admission;      // Of a node: zeros before the first of this process.
   FixedText<160> abandonment_reason;
 
   bool is_from_node() const { return state != PeerState::kLockServer; }

@@ -54,6 +54,7 @@ Task<> ServerLink::maintain_connection() {
       const Error error = co_await receive_messages();
       sender_scope.close();
       stream_.reset();
+      round_trip_ = timing_.peer_timeout;
       spdlog::debug("membership connection to lock server {} at {} closed: {}", server_id_,
                     endpoint.to_string(), error.to_string());
     } else if (connected) {
@@ -81,6 +82,7 @@ Task<> ServerLink::send_heartbeats() {
       stream_->close();
       co_return;
     }
+    round_trip_ = get_time() - send_time;
     const Instant due_time = send_time + timing_.heartbeat_interval;
     co_await is_heartbeat_requested_.wait(due_time);
     const Duration stall_threshold = timing_.planned_change_scale / 100;

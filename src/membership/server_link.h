@@ -37,6 +37,8 @@ class ServerLink {
   void send_replay_result(const ReplayResult& result);
   // Of the latest heartbeat reply; initially the time of construction.
   Instant get_reply_time() const { return reply_time_; }
+  // Of the latest heartbeat that has been answered. The peer timeout without a connection.
+  Duration get_round_trip() const { return round_trip_; }
 
  private:
   Task<> maintain_connection();
@@ -53,6 +55,7 @@ class ServerLink {
   std::unique_ptr<Stream> stream_;
   Heartbeat latest_heartbeat_;
   Instant reply_time_ = get_time();
+  Duration round_trip_ = timing_.peer_timeout;
   Event is_answered_;
   Event is_heartbeat_requested_;
   TaskScope scope_;

@@ -34,6 +34,10 @@ struct MembershipTiming {
   Duration refusal_retention = 2 * lease;
   Duration max_reclaim_pause = 5 * lease;
   Duration max_overdue_time = 1800 * lease;  // Of a node without a connection.
+  // A lock server is slow for a node if its round trip exceeds this, and several times another's.
+  Duration slow_round_trip = lease / 200;
+  Duration max_slow_time = lease / 2;
+  Duration slow_server_penalty = 5 * lease;
   // The silence of the block server after which its standby takes over.
   Duration standby_timeout = std::max<Duration>(lease / 2, std::chrono::seconds(1));
   Duration standby_poll_interval = std::chrono::milliseconds(50);

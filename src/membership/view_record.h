@@ -44,7 +44,8 @@ struct ViewRecord {
   uint16_t has_stale_leases = 0;
   // Nonzero from the loss of the previous record until all node slots have been fenced.
   uint8_t has_unfenced_nodes = 0;
-  // Nonzero if the coordinator is about to exit, so that a successor does not wait for a timeout.
+  // Nonzero if the coordinator is about to exit or is slow, so that a successor does not wait for a
+  // timeout.
   uint8_t has_resigned = 0;
   View view;
   // Heartbeat::get_join_token of each node's latest admission. It is durably 0 before the file
