@@ -60,19 +60,23 @@ CommandLine make_node_command(const Path& directory, const Path& config_path, ui
        {"--lock-servers", fmt::to_string(fmt::join(lock_servers, ","))}});
 }
 
-CommandLine make_cluster_command(const Path& directory, const Path& disk_path) {
+CommandLine make_cluster_command(const Path& directory, const Path& disk_path,
+                                 bool accepts_standby) {
   // The lease is long enough for emulated servers on a busy host. The guest's clock is stopped
   // while the rest of its cluster runs on.
   constexpr const char* kScript = R"(
 mkdir /var/tmp/cluster
 cd /var/tmp/cluster
 ln -s /dev/vdb disk.img
+echo "$1" >cluster.toml
 "$0" cluster up . --nodes 1 --lock-servers 1 --lease 10s --clock-mode stoppable
-mount --bind mnt/0 "$1"
+mount --bind mnt/0 "$2"
 exec sleep infinity)";
   return make_guest_command(
       directory, {"-drive", "format=raw,if=virtio,file.locking=off,file=" + disk_path.string()},
-      {{"sh", "-e", "-c", kScript}, make_tandemfs_command({})});
+      {{"sh", "-e", "-c", kScript},
+       make_tandemfs_command(
+           {accepts_standby ? "block_server = ['127.0.0.1:7000', '127.0.0.1:7001']" : ""})});
 }
 
 void connect_when_listening(auto& connection, const Path& path) {
@@ -102,8 +106,8 @@ std::string receive_line(auto& connection) {
 GuestNode::GuestNode(const Path& directory, const Path& config_path, uint32_t node_id)
     : directory_(directory), script_(make_node_command(directory, config_path, node_id)) {}
 
-GuestNode::GuestNode(const Path& directory, const Path& disk_path)
-    : directory_(directory), script_(make_cluster_command(directory, disk_path)) {}
+GuestNode::GuestNode(const Path& directory, const Path& disk_path, bool accepts_standby)
+    : directory_(directory), script_(make_cluster_command(directory, disk_path, accepts_standby)) {}
 
 GuestNode::~GuestNode() {
   script_.send_signal(SIGTERM);

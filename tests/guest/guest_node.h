@@ -16,7 +16,7 @@ class GuestNode {
   GuestNode(const Path& directory, const Path& config_path, uint32_t node_id);
   // Starts a guest that also runs the node's block server and lock server, on the volume in
   // `disk_path`.
-  GuestNode(const Path& directory, const Path& disk_path);
+  GuestNode(const Path& directory, const Path& disk_path, bool accepts_standby = false);
   GuestNode(const GuestNode&) = delete;
   GuestNode& operator=(const GuestNode&) = delete;
   ~GuestNode();

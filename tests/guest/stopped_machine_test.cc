@@ -7,6 +7,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <future>
 
+#include "cluster/loop_device.h"
 #include "guest/guest_node.h"
 #include "known_bugs/faulty_disk.h"
 
@@ -167,6 +168,49 @@ TEST_F(StoppedMachineTest, BlockServerWithAFrozenClockConfirmsNothingAfterATakeo
   disk.set_stalled(false);
   guest_.reset();
   std::filesystem::rename(backing_path, get_image_path());
+  restart_processes();
+  EXPECT_EQ(read_file(get_mount(0) / "replaced"), "newer");
+}
+
+// The same with a standby, which waits only for the short lease.
+TEST_F(StoppedMachineTest, BlockServerWithAFrozenClockConfirmsNothingBesideItsStandby) {
+  start_cluster({.node_count = 1, .lock_server_count = 1, .volume_size = "256M"});
+  create_files();
+  stop_cluster();
+  FaultyDisk disk(get_image_path(), get_directory() / "disk");
+  guest_ = std::make_unique<GuestNode>(get_directory(), disk.get_path(0), /*accepts_standby=*/true);
+  guest_->wait_for_mount();
+  EXPECT_EQ(read_in_guest(), nlohmann::json::parse(kResultsBeforeChange));
+
+  guest_->stop_machine(kFrozen);
+  disk.set_stalled(true);
+  std::vector<FileDescriptor> descriptors;
+  const Path device = attach_loop_device(get_image_path(), kSectorBytes, descriptors);
+  const std::string addresses = reserve_address() + "," + reserve_address();
+  const auto make_daemon_command = [&](CommandLine arguments) {
+    arguments.insert(arguments.end(), {"--config", get_config_path(), "--block-server", addresses});
+    arguments = make_tandemfs_command(arguments);
+    arguments.insert(arguments.begin(), {"setpriv", "--pdeathsig", "TERM"});
+    return arguments;
+  };
+  Subprocess standby(make_daemon_command(
+      {"block-server", device, "--standby", "--standby-fence-command", "/bin/true"}));
+  Subprocess lock_server(make_daemon_command({"lock-server", "--id", "0"}));
+  Subprocess node(make_daemon_command({"mount", "--id", "0", get_mount(0)}));
+  EXPECT_TRUE(wait_until([&] { return exists(get_mount(0) / "replaced"); }));
+  change_files();
+  guest_->request_reads();
+  guest_->resume_machine();
+  EXPECT_EQ(guest_->receive_read_results(), nlohmann::json::object());
+
+  for (Subprocess* daemon : {&node, &lock_server, &standby}) {
+    daemon->send_signal(SIGTERM);
+    const ProcessResult result = daemon->wait_for_exit();
+    EXPECT_EQ(result.exit_code, 0) << result.error_output;
+  }
+  disk.inject_fault({.operation = DiskOperation::kWrite});  // For the guest's blocked writes.
+  disk.set_stalled(false);
+  guest_.reset();
   restart_processes();
   EXPECT_EQ(read_file(get_mount(0) / "replaced"), "newer");
 }
