@@ -53,12 +53,14 @@ Result<BucketRange> find_buckets(Transaction& transaction, InodeId id, uint64_t 
   return report_corrupt_page(node.get_address());
 }
 
-// The page may have been freed, and an error is found again when the page is needed.
-Task<> prefetch_index(DirectoryContext& session, DirectoryChild child) {
-  const ResourceId resource = get_child_resource(child);
+// The page may have been freed, and an error is found again when the page is needed. With
+// `returns_lock`, the lock server keeps the page instead of this node.
+Task<> prefetch_page(DirectoryContext& session, ResourceId resource, bool returns_lock) {
   std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Status {
-    TRY(transaction.acquire_lock(resource, LockMode::kShared));
-    TRY(transaction.read_image(resource, child.address, kBlockBytes));
+    TRY(transaction.read_locked_image(resource, LockMode::kShared, kBlockBytes));
+    if (returns_lock) {
+      transaction.return_after_commit(resource);
+    }
     return {};
   });
 }
@@ -203,7 +205,7 @@ Task<Status> BucketReader::fill_window() {
         unrequested_.emplace_back(child);
       }
       for (const DirectoryChild& child : range.next_indexes) {
-        scope_.spawn(prefetch_index(session_, child));
+        scope_.spawn(prefetch_page(session_, get_child_resource(child), /*returns_lock=*/false));
       }
       next_index_hash_ = range.last_hash + 1;
     } else {
@@ -247,6 +249,10 @@ Task<std::optional<DirectoryNode>> BucketReader::read_snapshot(ResourceId resour
     const auto image =
         block ? extract_image(*block, address, session_.superblock.volume_id) : std::nullopt;
     page = image ? DirectoryView::decode(*image, resource) : std::nullopt;
+    // A length query skips an empty bucket only if its lock server has the page.
+    if (is_sparse_ && page && page->items.empty()) {
+      session_.scope.spawn(prefetch_page(session_, resource, /*returns_lock=*/true));
+    }
   }
   if (!page || page->role != DirectoryRole::kBucket || page->has_children != 0 ||
       page->last_hash > kMaxNameHash || page->inode_address != get_inode_address(directory_) ||

@@ -7,10 +7,14 @@
 //
 // A node that is fenced loses that lock, and scans again from the start. Entries cannot be taken
 // back, so the reader gets none until a scan has ended.
+//
+// A node runs one scan of a directory at a time. All passes that begin meanwhile share the next.
 
 #include "fs/directory/directory_listing.h"
 
 #include <dirent.h>
+
+#include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
 #include "fs/directory/bucket_reader.h"
@@ -22,6 +26,7 @@ namespace tandemfs {
 namespace {
 
 Counter resumed_scan_count("fs.listings_resumed");
+Counter scan_count("fs.listing_scans");
 
 constexpr uint64_t kFirstNameCookie = 3;  // "." and ".." have 1 and 2.
 // A larger directory is not listed in a tight loop.
@@ -31,12 +36,13 @@ constexpr uint64_t kMaxEntriesBetweenPolls = 256;
 // Covers all buckets that contention creates, so that they merge evenly.
 constexpr size_t kMaxMergesPerScan = 32768;
 
-// One pass.
-class Scan {
+}  // namespace
+
+class DirectoryListings::Scan {
  public:
-  Scan(SessionRunner& runner, ListingPacer& pacer, InodeId directory)
-      : pacer_(pacer), directory_(directory) {
-    scope_.spawn(run(runner));
+  Scan(DirectoryListings& listings, InodeId directory)
+      : listings_(listings), directory_(directory) {
+    scope_.spawn_inline(run());
   }
 
   Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) {
@@ -48,8 +54,26 @@ class Scan {
   }
 
  private:
-  Task<> run(SessionRunner& runner) {
-    outcome_ = co_await runner.run_in_session<DirectoryContext>(
+  Task<> run() {
+    ScanQueue& queue = listings_.queues_[directory_];
+    ++queue.scan_count;
+    bool is_running = false;
+    BOOST_SCOPE_EXIT_ALL(&) {
+      if (is_running) {
+        queue.has_running_scan = false;
+        queue.scan_ended.notify_all();
+      }
+      if (--queue.scan_count == 0) {
+        listings_.queues_.erase(directory_);
+      }
+    };
+    while (std::exchange(queue.has_running_scan, true)) {
+      co_await queue.scan_ended.wait();
+    }
+    is_running = true;
+    queue.next_scan.reset();
+    scan_count.add();
+    outcome_ = co_await listings_.runner_.run_in_session<DirectoryContext>(
         [this](DirectoryContext& session) { return scan(session); });
     progress_.notify_all();
   }
@@ -81,7 +105,7 @@ class Scan {
       CO_TRY(co_await scan_buckets(session, inode, root));
       if (root.is_shared() && spool_.get_entry_count() <= kMaxPacedEntryCount &&
           !session.node.options.optimizations.disables_listing_pacing) {
-        pacer_.record_scan(directory_, start_time);
+        listings_.pacer_.record_scan(directory_, start_time);
       }
     }
     co_return {};
@@ -133,7 +157,7 @@ class Scan {
     return {};
   }
 
-  ListingPacer& pacer_;
+  DirectoryListings& listings_;
   InodeId directory_;
   EntrySpool spool_;
   std::vector<uint64_t> file_numbers_;  // For the prefetcher.
@@ -143,30 +167,41 @@ class Scan {
   TaskScope scope_;
 };
 
-class Listing final : public DirectoryListing {
+class DirectoryListings::Listing final : public DirectoryListing {
  public:
-  Listing(SessionRunner& runner, ListingPacer& pacer, InodeId directory)
-      : runner_(runner), pacer_(pacer), directory_(directory) {}
+  Listing(DirectoryListings& listings, InodeId directory)
+      : listings_(listings), directory_(directory) {}
 
   Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) override {
     if (cookie == 0 || !scan_) {
-      scan_.emplace(runner_, pacer_, directory_);
+      scan_.reset();
+      scan_ = listings_.request_scan(directory_);
     }
     return scan_->read_entries(cookie, max_count);
   }
 
  private:
-  SessionRunner& runner_;
-  ListingPacer& pacer_;
+  DirectoryListings& listings_;
   InodeId directory_;
-  std::optional<Scan> scan_;
+  std::shared_ptr<Scan> scan_;
 };
 
-}  // namespace
+std::unique_ptr<DirectoryListing> DirectoryListings::open_listing(InodeId directory) {
+  return std::make_unique<Listing>(*this, directory);
+}
 
-std::unique_ptr<DirectoryListing> create_directory_listing(SessionRunner& runner,
-                                                           ListingPacer& pacer, InodeId directory) {
-  return std::make_unique<Listing>(runner, pacer, directory);
+std::shared_ptr<DirectoryListings::Scan> DirectoryListings::request_scan(InodeId directory) {
+  const auto queue = queues_.find(directory);
+  if (queue == queues_.end()) {
+    return std::make_shared<Scan>(*this, directory);
+  }
+  std::shared_ptr<Scan> scan = queue->second.next_scan.lock();
+  if (!scan) {
+    CHECK(queue->second.has_running_scan);
+    scan = std::make_shared<Scan>(*this, directory);
+    queue->second.next_scan = scan;
+  }
+  return scan;
 }
 
 }  // namespace tandemfs

@@ -388,11 +388,11 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   std::unique_ptr<DirectoryListing> open_listing(InodeId directory) override {
-    return create_directory_listing(supervisor_, listing_pacer_, directory);
+    return listings_.open_listing(directory);
   }
 
   Instant get_next_listing_time(InodeId directory) const override {
-    return listing_pacer_.get_next_start_time(directory);
+    return listings_.get_pacer().get_next_start_time(directory);
   }
 
   Task<Result<VolumeStatistics>> get_statistics() override {
@@ -537,7 +537,7 @@ class ClusterFileSystem final : public FileSystem {
 
   SessionSupervisor supervisor_;
   LocalNode& node_;
-  ListingPacer listing_pacer_;
+  DirectoryListings listings_{supervisor_};
   WriteBuffers write_buffers_{supervisor_};
   FileLocks file_locks_{supervisor_};
   MoveWatcher move_watcher_{supervisor_};

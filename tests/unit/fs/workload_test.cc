@@ -148,6 +148,27 @@ TEST_F(FileSystemTest, RareReadersCauseNoHandovers) {
   EXPECT_EQ(get_counter("fs.files_handed_over"), handover_count);
 }
 
+TEST_F(FileSystemTest, PassesThatBeginDuringAScanShareTheNext) {
+  constexpr size_t kEntryCount = 300;
+  constexpr size_t kPassCount = 8;
+  for (size_t index = 0; index < kEntryCount; ++index) {
+    ASSERT_TRUE(create(1, root, std::to_string(index) + std::string(200, '_')));
+  }
+  std::vector<size_t> entry_counts;
+  const auto count_entries = [&]() -> Task<> {
+    const auto listing = get_node(0).open_listing(root);
+    const auto entries = co_await listing->read_entries(0, 2 * kEntryCount);
+    entry_counts.push_back(entries.value().size());
+  };
+  const uint64_t initial_count = get_counter("fs.listing_scans");
+  for (size_t index = 0; index < kPassCount; ++index) {
+    cluster.spawn_client(0, count_entries());
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return entry_counts.size() == kPassCount; }));
+  EXPECT_THAT(entry_counts, testing::Each(kEntryCount + 2));
+  EXPECT_EQ(get_counter("fs.listing_scans") - initial_count, 2);
+}
+
 // Two nodes that take turns leave the buckets of a large directory empty and unmerged.
 TEST_F(FileSystemTest, RepeatedListingSkipsEmptyBucketsAndSeesEveryChange) {
   constexpr uint32_t kPeakEntryCount = 6000;
