@@ -18,9 +18,10 @@ class ConsumptionPredictor {
 
   void record_kept_lock() { ++kept_lock_count_; }
 
-  void record_early_return() {
+  // A deferred return waits until the changes are home, and so is no dirty handoff.
+  void record_early_return(bool is_deferred) {
     credit_ -= credit_ > 0 ? 1 : 0;
-    ++pending_return_count_;
+    pending_return_count_ += is_deferred ? 0 : 1;
   }
 
   // A file's lock leaves before its changes are home: by an early return, or else by a revocation.

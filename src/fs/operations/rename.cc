@@ -132,10 +132,12 @@ int count_directories(const std::optional<EntryTarget>& entry) {
 void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
   auto& session = transaction.get_session<OperationContext>();
   if (session.consumption.is_reader_expected()) {
-    transaction.return_after_commit(inode.get_resource());
-    transaction.run_after_commit([&session] {
+    // An idle node has no later packet that the return could share.
+    const bool may_defer = session.last_call_sequence > session.journal->get_durable_sequence();
+    transaction.return_after_commit(inode.get_resource(), may_defer);
+    transaction.run_after_commit([&session, may_defer] {
       handover_count.add();
-      session.consumption.record_early_return();
+      session.consumption.record_early_return(may_defer);
     });
   } else {
     transaction.run_after_commit([&session] { session.consumption.record_kept_lock(); });
