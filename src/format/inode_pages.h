@@ -20,9 +20,11 @@ inline constexpr uint16_t kInodeFlagHostGroups = 4;
 inline constexpr uint16_t kInodeFlagBuffered = 8;
 // That node has failed to store them, so the content may be incomplete.
 inline constexpr uint16_t kInodeFlagDataLost = 16;
+// No write call that has appended without the append lock is in progress.
+inline constexpr uint16_t kInodeFlagLockedAppends = 32;
 inline constexpr uint16_t kKnownInodeFlags = kInodeFlagTruncating | kInodeFlagHasAcl |
                                              kInodeFlagHostGroups | kInodeFlagBuffered |
-                                             kInodeFlagDataLost;
+                                             kInodeFlagDataLost | kInodeFlagLockedAppends;
 // The change time of an orphan of which some blocks have been freed. No call may use it any more.
 inline constexpr int64_t kFreeingChangeTimeNs = 0;
 

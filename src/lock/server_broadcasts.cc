@@ -2,7 +2,25 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "base/counter.h"
+#include "lock/mergeable_broadcast.h"
+
 namespace tandemfs {
+namespace {
+
+Counter sent_notices("lock.server.broadcast_notices");
+
+Status check_pending_count(size_t count) {
+  if (count > ServerBroadcasts::kMaxBroadcastCount) {
+    return make_error(EPROTO, fmt::format("more than {} pending broadcasts",
+                                          ServerBroadcasts::kMaxBroadcastCount));
+  }
+  return {};
+}
+
+}  // namespace
 
 ServerBroadcasts::ServerBroadcasts(uint32_t shard_epoch, HolderFunction list_holders,
                                    SendFunction send_frame)
@@ -11,14 +29,19 @@ ServerBroadcasts::ServerBroadcasts(uint32_t shard_epoch, HolderFunction list_hol
       send_frame_(std::move(send_frame)) {}
 
 Status ServerBroadcasts::start_broadcast(uint32_t slot, const ResourceFrame& query) {
-  if (broadcasts_.size() == kMaxBroadcastCount) {
-    return make_error(EPROTO, fmt::format("more than {} pending broadcasts", kMaxBroadcastCount));
+  TRY(check_pending_count(broadcasts_.size() + 1));
+  const Sender sender{slot, query.query_id};
+  Broadcast broadcast{query.message.resource, {sender}, {query.value.begin(), query.value.end()}};
+  if (std::ranges::equal(query.value, get_struct_bytes(kMergeableBroadcast))) {
+    uint64_t& last_mergeable_id = last_mergeable_ids_[broadcast.resource];
+    if (const auto last = broadcasts_.find(last_mergeable_id);
+        last != broadcasts_.end() && !last->second.awaited_nodes) {
+      last->second.senders.push_back(sender);
+      return check_pending_count(last->second.senders.size());
+    }
+    broadcast.predecessor_id = std::exchange(last_mergeable_id, last_id_ + 1);
   }
-  Broadcast broadcast{
-      query.message.resource, slot, query.query_id, {query.value.begin(), query.value.end()}};
-  if (!advance_broadcast(++last_id_, broadcast)) {
-    broadcasts_.emplace(last_id_, std::move(broadcast));
-  }
+  advance_entry(broadcasts_.emplace(++last_id_, std::move(broadcast)).first);
   return {};
 }
 
@@ -31,14 +54,33 @@ void ServerBroadcasts::handle_answer(uint32_t slot, const ResourceFrame& answer)
   if (broadcast.awaited_nodes) {
     broadcast.awaited_nodes->reset(slot);
   }
-  broadcast.has_subscriber |= ByteReader(answer.value).read_struct<uint64_t>() != 0;
+  if (ByteReader(answer.value).read_struct<uint64_t>() != 0) {
+    broadcast.subscribers.set(slot);
+  }
   if (advance_broadcast(id, broadcast)) {
-    broadcasts_.erase(found);
+    const ResourceId resource = broadcast.resource;
+    erase_broadcast(found);
+    if (const auto last = last_mergeable_ids_.find(resource); last != last_mergeable_ids_.end()) {
+      advance_entry(broadcasts_.find(last->second));
+    }
   }
 }
 
+ServerBroadcasts::Broadcasts::iterator ServerBroadcasts::erase_broadcast(
+    Broadcasts::iterator entry) {
+  if (const auto last = last_mergeable_ids_.find(entry->second.resource);
+      last != last_mergeable_ids_.end() && last->second == entry->first) {
+    last_mergeable_ids_.erase(last);
+  }
+  return broadcasts_.erase(entry);
+}
+
 void ServerBroadcasts::drop_broadcasts(const NodeSet& slots) {
-  std::erase_if(broadcasts_, [&](const auto& entry) { return slots[entry.second.sender_slot]; });
+  for (auto entry = broadcasts_.begin(); entry != broadcasts_.end();) {
+    std::vector<Sender>& senders = entry->second.senders;
+    std::erase_if(senders, [&](const Sender& sender) { return slots[sender.slot]; });
+    entry = senders.empty() ? erase_broadcast(entry) : std::next(entry);
+  }
 }
 
 void ServerBroadcasts::repeat_notices(uint32_t slot) {
@@ -51,18 +93,24 @@ void ServerBroadcasts::repeat_notices(uint32_t slot) {
 
 void ServerBroadcasts::advance_broadcasts() {
   for (auto entry = broadcasts_.begin(); entry != broadcasts_.end();) {
-    const bool has_ended = advance_broadcast(entry->first, entry->second);
-    entry = has_ended ? broadcasts_.erase(entry) : std::next(entry);
+    entry = advance_entry(entry);
   }
+}
+
+ServerBroadcasts::Broadcasts::iterator ServerBroadcasts::advance_entry(Broadcasts::iterator entry) {
+  return advance_broadcast(entry->first, entry->second) ? erase_broadcast(entry) : std::next(entry);
 }
 
 bool ServerBroadcasts::advance_broadcast(uint64_t id, Broadcast& broadcast) {
   std::optional<NodeSet> holders = list_holders_(broadcast.resource);
-  if (!holders) {
+  if (!holders || broadcasts_.contains(broadcast.predecessor_id)) {
     return false;
   }
   if (!broadcast.awaited_nodes) {
-    broadcast.awaited_nodes = holders->reset(broadcast.sender_slot);
+    if (broadcast.senders.size() == 1) {
+      holders->reset(broadcast.senders.front().slot);
+    }
+    broadcast.awaited_nodes = holders;
     for (uint32_t slot = 0; slot < kMaxNodeCount; ++slot) {
       if (holders->test(slot)) {
         send_notice(slot, id, broadcast);
@@ -73,13 +121,17 @@ bool ServerBroadcasts::advance_broadcast(uint64_t id, Broadcast& broadcast) {
   if (broadcast.awaited_nodes->any()) {
     return false;
   }
-  const BroadcastTail tail{broadcast.query_id, broadcast.has_subscriber ? 1U : 0U};
-  send_frame_(broadcast.sender_slot, LockFrameType::kBroadcastReply, {broadcast.resource},
-              get_struct_bytes(tail));
+  for (const Sender& sender : broadcast.senders) {
+    const bool has_subscriber = NodeSet(broadcast.subscribers).reset(sender.slot).any();
+    const BroadcastTail tail{sender.query_id, has_subscriber ? 1U : 0U};
+    send_frame_(sender.slot, LockFrameType::kBroadcastReply, {broadcast.resource},
+                get_struct_bytes(tail));
+  }
   return true;
 }
 
 void ServerBroadcasts::send_notice(uint32_t slot, uint64_t id, const Broadcast& broadcast) {
+  sent_notices.add();
   Bytes tail;
   append_struct(tail, id);
   append_bytes(tail, broadcast.argument);

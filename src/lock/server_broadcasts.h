@@ -27,15 +27,23 @@ class ServerBroadcasts {
   void advance_broadcasts();
 
  private:
+  struct Sender {
+    uint32_t slot = 0;
+    uint64_t query_id = 0;
+  };
   struct Broadcast {
     ResourceId resource = 0;
-    uint32_t sender_slot = 0;
-    uint64_t query_id = 0;
+    std::vector<Sender> senders;  // Several only for kMergeableBroadcast.
     Bytes argument;
+    uint64_t predecessor_id = 0;           // Of a mergeable broadcast that must end first.
     std::optional<NodeSet> awaited_nodes;  // Unset until the notices have been sent.
-    bool has_subscriber = false;
+    NodeSet subscribers;
   };
+  using Broadcasts = std::map<uint64_t, Broadcast>;  // By id.
 
+  // These return the next entry.
+  Broadcasts::iterator advance_entry(Broadcasts::iterator entry);
+  Broadcasts::iterator erase_broadcast(Broadcasts::iterator entry);
   // Returns whether the broadcast has ended.
   bool advance_broadcast(uint64_t id, Broadcast& broadcast);
   void send_notice(uint32_t slot, uint64_t id, const Broadcast& broadcast);
@@ -44,7 +52,8 @@ class ServerBroadcasts {
   uint64_t last_id_;
   HolderFunction list_holders_;
   SendFunction send_frame_;
-  std::map<uint64_t, Broadcast> broadcasts_;  // By id.
+  Broadcasts broadcasts_;
+  std::map<ResourceId, uint64_t> last_mergeable_ids_;  // Of broadcasts_.
 };
 
 }  // namespace tandemfs

@@ -15,7 +15,7 @@ TEST_F(WriteQueueTest, RemoteAppendDoesNotWaitForTheQueueOfTheLockHolder) {
   const std::string data(kMebibyte, 'a');
   const FileDescriptor appended = open_file(get_mount(0) / "log", O_WRONLY | O_CREAT | O_APPEND);
   const FileDescriptor remote = open_file(get_mount(1) / "log", O_WRONLY | O_APPEND);
-  ASSERT_EQ(try_write(appended, "a"), 0);  // Node 0 keeps the append lock.
+  ASSERT_EQ(try_write(appended, data), 0);  // Node 0 keeps the exclusive append lock.
   std::vector<FileDescriptor> files(kActiveWriteCount + kQueuedWriteCount);
   for (size_t index = 0; index < files.size(); ++index) {
     files[index] = open_file(get_mount(0) / std::to_string(index), O_WRONLY | O_CREAT);
@@ -44,7 +44,7 @@ TEST_F(WriteQueueTest, RemoteAppendDoesNotWaitForTheQueueOfTheLockHolder) {
   for (const BackgroundCall& call : calls) {
     EXPECT_EQ(call.get(), 0);
   }
-  EXPECT_TRUE(read_file(get_mount(2) / "log") == "a" + data + "b");
+  EXPECT_TRUE(read_file(get_mount(2) / "log") == data + data + "b");
 }
 
 }  // namespace

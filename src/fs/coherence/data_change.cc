@@ -8,7 +8,7 @@
 
 namespace tandemfs {
 
-Status prepare_data_change(Transaction& transaction, const Inode& inode, ByteRange range,
+Status prepare_data_change(Transaction& transaction, Inode& inode, ByteRange range,
                            uint64_t new_size) {
   // No kernel has the target of a new symbolic link.
   if (!S_ISREG(inode.mode)) {

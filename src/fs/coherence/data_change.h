@@ -14,8 +14,9 @@ class Transaction;
 struct Inode;
 
 // Precedes a change of the bytes of `range`, after which `inode` has `new_size`. For a truncation,
-// `range` is everything from `new_size` on. The transaction holds `inode` exclusively.
-Status prepare_data_change(Transaction& transaction, const Inode& inode, ByteRange range,
+// `range` is everything from `new_size` on. The transaction holds `inode` exclusively, and
+// stores it afterwards.
+Status prepare_data_change(Transaction& transaction, Inode& inode, ByteRange range,
                            uint64_t new_size);
 
 void prepare_owner_change(Transaction& transaction, InodeId inode);

@@ -29,12 +29,16 @@ class FillBarrier : public ListHook {
 // The state of one change, which outlives the runs of its transaction.
 struct DataChange {
   OpenFile file;
+  uint32_t thread_id = 0;  // Of the caller.
 
   // Set by prepare_data_change.
   InodeId inode;
   bool must_announce_size = false;
   FillBarrier barrier;
   bool must_announce_owner = false;  // Set by prepare_owner_change.
+  // Set by SizeSubscriber once an append has needed it: the bytes of the whole call, or 0 if
+  // unknown.
+  std::optional<uint64_t> call_byte_count;
 
   bool needs_finishing() const { return must_announce_size || must_announce_owner; }
 };

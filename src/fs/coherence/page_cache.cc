@@ -25,8 +25,10 @@ constexpr size_t kMaxFilledRangeCount = 64;
 Counter page_release_count("fs.page_lock_releases");
 Counter unblocking_fill_count("fs.fills_admitted_during_invalidation");
 
+// The high bit orders it above every append lock.
 ResourceId get_page_resource(InodeId inode) {
-  return make_resource(ResourceClass::kPageCache, get_inode_address(inode));
+  return make_resource(ResourceClass::kPageCache, get_inode_address(inode)) |
+         uint64_t{1} << (kResourceClassShift - 1);
 }
 
 Task<> renew_page_expiry(MembershipClient& membership, KernelInode& kernel) {

@@ -15,10 +15,9 @@ Counter announcement_count("fs.size_announcements");
 
 constexpr size_t kMaxConcurrentVerificationCount = 256;
 
-// The page lock of an address that no inode has.
+// It is below all other locks, because its exclusive holder needs those to finish a call.
 ResourceId get_append_resource(InodeId inode) {
-  return make_resource(ResourceClass::kPageCache, get_inode_address(inode)) |
-         uint64_t{1} << (kResourceClassShift - 1);
+  return make_resource(ResourceClass::kPageCache, get_inode_address(inode));
 }
 
 std::span<SizeSubscriber* const> list_subscribers(const CoherenceContext& session,
@@ -55,8 +54,8 @@ SizeSubscriber* SizeSubscriber::find_subscriber(const CoherenceContext& session,
   return found == subscribers.end() ? nullptr : *found;
 }
 
-Status SizeSubscriber::prepare_change(Transaction& transaction, const Inode& inode,
-                                      uint64_t new_size, bool is_append) {
+Status SizeSubscriber::prepare_change(Transaction& transaction, Inode& inode, uint64_t new_size,
+                                      bool is_append) {
   const auto& session = transaction.get_session<CoherenceContext>();
   DataChange& change = *transaction.data_change;
   const ResourceId resource = inode.get_resource();
@@ -70,10 +69,10 @@ Status SizeSubscriber::prepare_change(Transaction& transaction, const Inode& ino
   change.must_announce_size = may_be_open_elsewhere && new_size != inode.size;
   if (writer != nullptr && is_append && !writer->has_append_lock_) {
     if (may_be_open_elsewhere) {
-      // The write keeps its file open.
-      return transaction.restart_after([writer] { return writer->wait_for_append_lock(); });
+      return writer->lock_append(transaction, inode, new_size - inode.size);
     }
     writer->has_appended_without_lock_ = true;
+    inode.set_flag(kInodeFlagLockedAppends, false);
   }
   return {};
 }
@@ -182,13 +181,42 @@ Task<> SizeSubscriber::wait_for_write_call() {
   co_await kernel_.wait_for_write_call();
 }
 
-Task<Status> SizeSubscriber::wait_for_append_lock() {
+// The write keeps its file open, so this object outlives the waits.
+Status SizeSubscriber::lock_append(Transaction& transaction, Inode& inode, uint64_t byte_count) {
+  DataChange& change = *transaction.data_change;
+  if (!change.call_byte_count) {
+    return transaction.restart_after([this, &change] { return read_call_byte_count(change); });
+  }
+  if (byte_count != *change.call_byte_count || byte_count > kMaxAtomicWriteBytes) {
+    return transaction.restart_after([this] { return wait_for_append_lock(); });
+  }
+  if ((inode.flags & kInodeFlagLockedAppends) == 0 && !has_announced_first_append_) {
+    return transaction.restart_after([this] { return wait_for_first_announcement(); });
+  }
+  inode.set_flag(kInodeFlagLockedAppends, true);
+  return transaction.acquire_lock(get_append_resource(inode_), LockMode::kShared);
+}
+
+Task<Status> SizeSubscriber::read_call_byte_count(DataChange& change) {
+  change.call_byte_count = (co_await kernel_.read_call_byte_count(change.thread_id)).value_or(0);
+  co_return {};
+}
+
+Task<Status> SizeSubscriber::wait_for_first_announcement() {
   if (!std::exchange(uses_append_lock_, true)) {
     tasks_.spawn(run_append_lock());
   }
+  while (!has_announced_first_append_) {
+    co_await append_state_changed_.wait();
+  }
+  co_return {};
+}
+
+Task<Status> SizeSubscriber::wait_for_append_lock() {
+  CO_TRY(co_await wait_for_first_announcement());
   while (!has_append_lock_) {
     is_append_lock_needed_.set();
-    co_await append_lock_acquired_.wait();
+    co_await append_state_changed_.wait();
   }
   co_return {};
 }
@@ -201,6 +229,9 @@ Task<> SizeSubscriber::run_append_lock() {
 
 Task<Status> SizeSubscriber::hold_append_lock(CoherenceContext& session) {
   co_await notify_cluster(session, inode_, Notice::kFirstAppend, kernel_inode_id_);
+  has_announced_first_append_ = true;
+  BOOST_SCOPE_EXIT_ALL(&) { has_announced_first_append_ = false; };
+  append_state_changed_.notify_all();
   while (true) {
     co_await is_append_lock_needed_.wait();
     const LockGuard guard =
@@ -209,7 +240,7 @@ Task<Status> SizeSubscriber::hold_append_lock(CoherenceContext& session) {
     has_append_lock_ = true;
     BOOST_SCOPE_EXIT_ALL(&) { has_append_lock_ = false; };
     has_appended_without_lock_ = false;
-    append_lock_acquired_.notify_all();
+    append_state_changed_.notify_all();
     co_await guard.wait_until_contended();
     co_await wait_for_write_call();
   }

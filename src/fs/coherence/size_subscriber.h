@@ -9,18 +9,23 @@
 // - A change of the size is announced to all other open kernel inodes before it returns, with no
 //   lock held. Each reads the inode and updates its kernel.
 // - The kernel splits a long write call into several requests. While the file is open elsewhere, a
-//   kernel inode appends only under the append lock, which it releases between two calls. No
-//   transaction holds that lock or waits for it with another. A kernel inode that was alone may be
-//   within a call without it, so each other one waits for that call before its first append.
+//   kernel inode appends the parts of such a call only under the exclusive append lock, which it
+//   releases between two calls. A kernel inode that was alone may be within a call without it, so
+//   each other one waits for that call before its first append, unless the inode has
+//   kInodeFlagLockedAppends.
+// - A transaction that appends a whole call holds the append lock shared. Its announcement then
+//   delays no other append, and each subscriber reads the inode once for all that were queued.
 
 #include "base/result.h"
 #include "fs/types.h"
 #include "lock/lock_types.h"
+#include "lock/mergeable_broadcast.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
 
 struct CoherenceContext;
+struct DataChange;
 class SessionProvider;
 class Transaction;
 struct Inode;
@@ -36,6 +41,8 @@ class KernelFile {
   virtual Task<> verify_size() = 0;
   // Returns at a moment at which no write call is in progress.
   virtual Task<> wait_for_write_call() = 0;
+  // Returns how many bytes the system call of `thread_id` writes, if that is known.
+  virtual Task<std::optional<uint64_t>> read_call_byte_count(uint32_t thread_id) = 0;
 
   // Set by the SizeSubscriber while an append through another kernel inode waits for that moment.
   Event is_write_call_awaited;
@@ -55,7 +62,7 @@ class SizeSubscriber {
   ~SizeSubscriber();
 
   // Sets DataChange::must_announce_size, and restarts an append that lacks the append lock.
-  static Status prepare_change(Transaction& transaction, const Inode& inode, uint64_t new_size,
+  static Status prepare_change(Transaction& transaction, Inode& inode, uint64_t new_size,
                                bool is_append);
   // Updates every open kernel inode of the cluster, except `kernel_inode_id`.
   static Task<> announce_size(CoherenceContext& session, InodeId inode, uint64_t kernel_inode_id);
@@ -71,7 +78,7 @@ class SizeSubscriber {
   static Task<> follow_views(CoherenceContext& session);
 
  private:
-  enum class Notice : uint8_t { kSizeChanged, kFirstAppend };
+  enum class Notice : uint8_t { kSizeChanged = kMergeableBroadcast, kFirstAppend };
 
   static SizeSubscriber* find_subscriber(const CoherenceContext& session, ResourceId resource,
                                          uint64_t kernel_inode_id);
@@ -82,6 +89,9 @@ class SizeSubscriber {
 
   Task<> handle_notice(Notice notice);
   Task<> wait_for_write_call();
+  Status lock_append(Transaction& transaction, Inode& inode, uint64_t byte_count);
+  Task<Status> read_call_byte_count(DataChange& change);
+  Task<Status> wait_for_first_announcement();
   Task<Status> wait_for_append_lock();
   Task<> run_append_lock();
   Task<Status> hold_append_lock(CoherenceContext& session);
@@ -93,10 +103,11 @@ class SizeSubscriber {
 
   bool has_appended_without_lock_ = false;
   bool uses_append_lock_ = false;
-  bool has_append_lock_ = false;
+  bool has_announced_first_append_ = false;  // In the current session.
+  bool has_append_lock_ = false;             // In kExclusive.
   uint32_t write_call_waiter_count_ = 0;
   Event is_append_lock_needed_;
-  WaitQueue append_lock_acquired_;
+  WaitQueue append_state_changed_;
   TaskScope tasks_;
 };
 

@@ -466,7 +466,10 @@ class ClusterFileSystem final : public FileSystem {
                                      OperationOptions options = {}) {
     options.kind = OperationKind::kChange;
     return supervisor_.emplace_operation(
-        [&] { return DataChangeBody<Body>{supervisor_, caller, std::move(body), {file}}; },
+        [&] {
+          return DataChangeBody<Body>{
+              supervisor_, caller, std::move(body), {file, caller.thread_id}};
+        },
         options);
   }
 

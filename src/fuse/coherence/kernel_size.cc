@@ -175,6 +175,10 @@ Task<> KernelSize::wait_for_write_call() {
   }
 }
 
+Task<std::optional<uint64_t>> KernelSize::read_call_byte_count(uint32_t thread_id) {
+  co_return (co_await inspect_system_call(static_cast<pid_t>(thread_id))).byte_count;
+}
+
 Task<> KernelSize::raise_size(uint64_t size) {
   co_await tasks_.run(store_size(size, /*needs_update=*/true));
 }

@@ -38,6 +38,7 @@ class KernelSize final : public KernelFile {
   Task<> update_size() override;
   Task<> verify_size() override;
   Task<> wait_for_write_call() override;
+  Task<std::optional<uint64_t>> read_call_byte_count(uint32_t thread_id) override;
 
   // Precedes a reply that shows data up to `size`, which a mapping must then be able to reach.
   // The object may be destroyed meanwhile.

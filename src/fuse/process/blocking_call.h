@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <future>
 #include <optional>
 #include <semaphore>
@@ -15,6 +16,7 @@
 namespace tandemfs {
 
 inline constexpr Duration kBlockingCallPollInterval = std::chrono::microseconds(100);
+inline constexpr Duration kMaxBlockingCallPollInterval = std::chrono::milliseconds(10);
 inline constexpr Duration kThreadStartRetryInterval = std::chrono::seconds(1);
 
 // Returns false at `deadline`. Waiters are served in the order of their deadlines. Only the first
@@ -57,8 +59,11 @@ Task<std::optional<std::invoke_result_t<Function>>> run_blocking_call(
     spdlog::warn("a request is delayed: {}", status.error().to_string());
     co_await sleep_until(std::min(deadline, get_time() + kThreadStartRetryInterval));
   }
-  while (get_time() < deadline) {
-    co_await sleep_for(kBlockingCallPollInterval);
+  // A call can wait for a kernel lock for seconds, so the interval grows with its duration.
+  for (const Instant start_time = get_time(); get_time() < deadline;) {
+    const Duration interval = std::clamp((get_time() - start_time) / 16, kBlockingCallPollInterval,
+                                         kMaxBlockingCallPollInterval);
+    co_await sleep_for(interval);
     if (result.wait_for(Duration::zero()) == std::future_status::ready) {
       co_return result.get();
     }

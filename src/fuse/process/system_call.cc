@@ -46,8 +46,22 @@ std::filesystem::path read_path(pid_t thread_id, uint64_t address) {
 
 // `arguments` are those of renameat2.
 SystemCall decode_rename(pid_t thread_id, const Arguments& arguments) {
-  return {Kind::kRename, static_cast<uint32_t>(arguments[4]), read_path(thread_id, arguments[1]),
-          read_path(thread_id, arguments[3]), static_cast<int>(arguments[2])};
+  return {.kind = Kind::kRename,
+          .flags = static_cast<uint32_t>(arguments[4]),
+          .source = read_path(thread_id, arguments[1]),
+          .target = read_path(thread_id, arguments[3]),
+          .target_directory = static_cast<int>(arguments[2])};
+}
+
+// `arguments` are those of writev.
+uint64_t sum_segment_bytes(pid_t thread_id, const Arguments& arguments) {
+  std::vector<iovec> segments(std::min<uint64_t>(arguments[2], IOV_MAX));
+  read_memory(thread_id, arguments[1], segments.data(), segments.size() * sizeof(iovec));
+  uint64_t byte_count = 0;
+  for (const iovec& segment : segments) {
+    byte_count += segment.iov_len;
+  }
+  return byte_count;
 }
 
 // The request may be for any of the writes, so they must agree.
@@ -84,15 +98,17 @@ SystemCall decode_system_call(pid_t thread_id, int64_t number, const Arguments& 
     case SYS_renameat2:
       return decode_rename(thread_id, arguments);
     case SYS_write:
-    case SYS_writev:
     case SYS_pwrite64:
+      return {.kind = Kind::kWrite, .byte_count = arguments[2]};
+    case SYS_writev:
     case SYS_pwritev:
+      return {.kind = Kind::kWrite, .byte_count = sum_segment_bytes(thread_id, arguments)};
     case SYS_sendfile:
     case SYS_splice:
     case SYS_copy_file_range:
       return {Kind::kWrite};
     case SYS_pwritev2:
-      return {Kind::kWrite, arguments[5] & kWriteFlagMask};
+      return {Kind::kWrite, arguments[5] & kWriteFlagMask, sum_segment_bytes(thread_id, arguments)};
     case SYS_io_submit:
       return decode_io_submit(thread_id, arguments[1], arguments[2]);
     default:
@@ -193,7 +209,9 @@ Task<SystemCall> inspect_system_call(pid_t thread_id) {
   SystemCall result = call.value_or(SystemCall());
   // A 64-bit thread whose code and stack are below 4 GiB passes for 32-bit, and its stat for a
   // write.
-  if (!registers->is_32_bit) {
+  if (registers->is_32_bit) {
+    result.byte_count.reset();
+  } else {
     result.number = number;
   }
   co_return result;

@@ -28,6 +28,8 @@ struct SystemCall {
 
   Kind kind = Kind::kUnknown;
   uint64_t flags = 0;  // Of kRename. For kWrite, 0 or one of the two constants above.
+  // Of kWrite: the bytes that the whole call writes. Unknown for AIO, splices and 32-bit programs.
+  std::optional<uint64_t> byte_count;
   // Of kRename, without trailing slashes.
   std::filesystem::path source;
   std::filesystem::path target;

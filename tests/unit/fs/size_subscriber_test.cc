@@ -9,10 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A kernel that has the file open and does not use it.
-class IdleKernel final : public KernelFile {
+// A kernel that has the file open.
+class FakeKernel final : public KernelFile {
  public:
-  IdleKernel(FileSystem& file_system, InodeId inode, uint64_t& size)
+  FakeKernel(FileSystem& file_system, InodeId inode, uint64_t& size)
       : file_system_(file_system),
         inode_(inode),
         size_(size),
@@ -24,9 +24,30 @@ class IdleKernel final : public KernelFile {
     size_ = size;
   }
   Task<> verify_size() override { return update_size(); }
-  Task<> wait_for_write_call() override { co_return; }
+  Task<> wait_for_write_call() override {
+    while (call_byte_count_) {
+      co_await call_ended_.wait();
+    }
+  }
+  Task<std::optional<uint64_t>> read_call_byte_count(uint32_t /*thread_id*/) override {
+    co_return call_byte_count_;
+  }
+
+  // One write call, which the kernel splits into `request_count` requests with `text` in each.
+  Task<> append_text(std::string text, size_t request_count) {
+    const Credentials caller;
+    call_byte_count_ = text.size() * request_count;
+    for (size_t index = 0; index < request_count; ++index) {
+      EXPECT_TRUE(co_await file_system_.write(caller, inode_, std::nullopt, as_byte_span(text),
+                                              {.kernel_inode_id = 1}));
+    }
+    call_byte_count_.reset();
+    call_ended_.notify_all();
+  }
 
  private:
+  std::optional<uint64_t> call_byte_count_;
+  WaitQueue call_ended_;
   FileSystem& file_system_;
   InodeId inode_;
   uint64_t& size_;
@@ -52,7 +73,7 @@ class SizeSubscriberTest : public FaultInjectionTest {
     simulator.run_for(100ms);
   }
   Task<> keep_file_open() {
-    IdleKernel kernel(get_node(1), inode, kernel_size);
+    FakeKernel kernel(get_node(1), inode, kernel_size);
     co_await kernel.verify_size();
     co_await is_closed.wait();
   }
@@ -109,6 +130,70 @@ TEST_F(SizeSubscriberTest, FencedNodeReadsTheSizeWhenItRejoins) {
   simulator.get_network().heal_all();
   simulator.run_for(3s);
   EXPECT_EQ(kernel_size, 4);
+}
+
+class SharedAppendTest : public FileSystemTest {
+ protected:
+  static constexpr uint32_t kNodeCount = 32;
+
+  SharedAppendTest() : FileSystemTest({.node_count = kNodeCount}) {}
+
+  void SetUp() override {
+    FileSystemTest::SetUp();
+    inode = create_file(0, root, "file", "");
+    for (uint32_t node = 1; node < kNodeCount; ++node) {
+      ASSERT_TRUE(lookup(node, root, "file"));
+    }
+  }
+
+  // Each of the first `node_count` nodes repeats an open, an append of its own letter, and a close.
+  // Those below `splitting_node_count` need three requests for the append.
+  void run_appends(uint32_t node_count, size_t call_count, uint32_t splitting_node_count = 0) {
+    uint32_t running_count = node_count;
+    const auto append_repeatedly = [&](uint32_t node) -> Task<> {
+      for (size_t index = 0; index < call_count; ++index) {
+        uint64_t kernel_size = 0;
+        FakeKernel kernel(get_node(node), inode, kernel_size);
+        co_await kernel.verify_size();
+        const size_t request_count = node < splitting_node_count ? 3 : 1;
+        co_await kernel.append_text(std::string(3 / request_count, static_cast<char>('A' + node)),
+                                    request_count);
+      }
+      --running_count;
+    };
+    for (uint32_t node = 0; node < node_count; ++node) {
+      cluster.spawn_client(node, append_repeatedly(node));
+    }
+    ASSERT_TRUE(simulator.run_until([&] { return running_count == 0; }));
+  }
+
+  uint64_t count_lock_messages(uint32_t node_count, size_t total_call_count) {
+    const auto get_count = [] {
+      return get_counter("lock.client.requests") + get_counter("lock.server.broadcast_notices");
+    };
+    const uint64_t initial_count = get_count();
+    run_appends(node_count, total_call_count / node_count);
+    return get_count() - initial_count;
+  }
+
+  InodeId inode;
+};
+
+TEST_F(SharedAppendTest, LockMessagesOfAnAppendDoNotGrowWithItsWaiters) {
+  constexpr size_t kCallCount = 256;
+  const uint64_t few_waiters_count = count_lock_messages(4, kCallCount);
+  const uint64_t many_waiters_count = count_lock_messages(kNodeCount, kCallCount);
+  EXPECT_LE(many_waiters_count, few_waiters_count);
+  EXPECT_LE(many_waiters_count, kCallCount * kNodeCount / 2);
+}
+
+TEST_F(SharedAppendTest, WholeCallDoesNotFallWithinASplitCall) {
+  run_appends(/*node_count=*/8, /*call_count=*/20, /*splitting_node_count=*/3);
+  const std::string content = read_path(0, root, "file");
+  ASSERT_EQ(content.size(), 8 * 20 * 3);
+  for (size_t offset = 0; offset < content.size(); offset += 3) {
+    ASSERT_EQ(content.substr(offset, 3), std::string(3, content[offset])) << "offset " << offset;
+  }
 }
 
 }  // namespace

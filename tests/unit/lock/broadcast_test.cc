@@ -1,3 +1,4 @@
+#include "lock/mergeable_broadcast.h"
 #include "lock_fixture.h"
 
 namespace tandemfs {
@@ -44,6 +45,21 @@ TEST_F(BroadcastTest, WaitsForEachHolderAndRevokesNothing) {
   EXPECT_THAT(get_owner(1).broadcast_arguments, ElementsAre(7, 8));
   EXPECT_THAT(get_owner(2).broadcast_arguments, IsEmpty());
   EXPECT_EQ(cluster_.get_mode(0, kResource), kExclusive);
+}
+
+TEST_F(BroadcastTest, MergeableBroadcastsThatWaitShareALaterNotice) {
+  get_owner(1).is_subscriber = true;
+  get_owner(1).broadcast_latency = 1s;
+  const BackgroundTask first = start_broadcast(kMergeableBroadcast);
+  cluster_.run_until_quiescent();
+  const BackgroundTask second = start_broadcast(kMergeableBroadcast);
+  const BackgroundTask third = start_broadcast(kMergeableBroadcast);
+  cluster_.simulator.run_for(1500ms);
+  EXPECT_TRUE(first.is_finished());
+  EXPECT_FALSE(second.is_finished() || third.is_finished());
+  cluster_.simulator.run_for(1s);
+  EXPECT_TRUE(second.is_finished() && third.is_finished());
+  EXPECT_EQ(get_owner(1).broadcast_arguments.size(), 2);
 }
 
 TEST_F(BroadcastTest, AbsenceOfSubscribersIsRememberedOnlyWhileExclusiveIsHeld) {
