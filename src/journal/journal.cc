@@ -24,6 +24,7 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "format/page.h"
+#include "journal/commit_pacer.h"
 #include "journal/pending_record.h"
 #include "journal/ring_releaser.h"
 #include "runtime/latency_histogram.h"
@@ -49,6 +50,7 @@ Counter durable_write_count("journal.durable_writes");
 Counter unmirrored_record_count("journal.unmirrored_records");
 Counter checkpoint_count("journal.checkpoints");
 Counter ring_full_count("journal.ring_full");
+Counter paced_record_count("journal.paced_records");
 Counter capacity_wait_count("journal.capacity_waits");
 LatencyHistogram write_latency("journal.write");
 
@@ -152,11 +154,21 @@ class RingJournal final : public Journal {
       return nullptr;
     }
     CHECK(sequence <= get_appended_sequence());
-    if (sequence > durability_target_) {
+    PendingRecord& record = get_record(sequence);
+    if (sequence <= durability_target_) {
+      return &record.durability_waiters;
+    }
+    const bool is_open = has_open_record_ && sequence == get_appended_sequence();
+    if (!is_open || pacer_.get_delay() == Duration::zero()) {
       durability_target_ = sequence;
       commit_waiters_.notify_all();
+    } else if (const Instant deadline = get_iteration_time() + pacer_.get_delay();
+               deadline < record.commit_deadline) {
+      paced_record_count.add();
+      record.commit_deadline = deadline;
+      commit_waiters_.notify_all();
     }
-    return &get_record(sequence).durability_waiters;
+    return &record.durability_waiters;
   }
 
   JournalTail copy_tail() const override {
@@ -353,6 +365,7 @@ class RingJournal final : public Journal {
     write_pool_.release(write);
     PendingRecord& record = get_record(write.sequence);
     write_latency.record(get_iteration_time() - record.issue_time);
+    pacer_.record_latency(get_iteration_time() - record.issue_time);
     --record.pending_write_count;
     while (written_sequence_ < issued_.sequence &&
            get_record(written_sequence_ + 1).pending_write_count == 0) {
@@ -516,6 +529,7 @@ class RingJournal final : public Journal {
 
   bool has_open_record_ = false;
   WaitQueue commit_waiters_;
+  CommitPacer pacer_;
 
   Instant checkpoint_deadline_ = Instant::max();
   std::optional<Boundary> next_checkpoint_;  // Flushed at home, and not yet in a durable header.

@@ -139,6 +139,34 @@ TEST_F(JournalTest, RecordsInFlightAreBoundedAndBecomeDurableInOrder) {
   EXPECT_EQ(journal->get_durable_sequence(), 17);
 }
 
+TEST_F(JournalTest, RecordsWaitForMoreTransactionsOnlyWhileWritesQueue) {
+  uint64_t version = 2;
+  const auto commit_with_latency = [&](Duration latency, int count) {
+    disk.set_latency({latency, latency, /*spike_probability=*/0});
+    for (int index = 0; index < count; ++index) {
+      simulator.run(commit_page(make_inode(inode, version++, 0)));
+    }
+  };
+  // Starts three transactions, 500 us apart.
+  const auto count_records = [&] {
+    const uint64_t sequence = journal->get_appended_sequence();
+    for (int index = 0; index < 3; ++index) {
+      simulator.get_main_process().spawn(commit_page(make_inode(inode, version++, 0)));
+      simulator.run_for(500us);
+    }
+    simulator.run_for(19ms);
+    EXPECT_EQ(journal->get_durable_sequence(), journal->get_appended_sequence());
+    return journal->get_appended_sequence() - sequence;
+  };
+  commit_with_latency(2ms, 8);
+  EXPECT_EQ(count_records(), 3);
+  commit_with_latency(6ms, 3);
+  EXPECT_EQ(count_records(), 3) << "a few slow writes are no queue";
+  EXPECT_EQ(count_records(), 1);
+  commit_with_latency(2ms, 1);
+  EXPECT_EQ(count_records(), 3);
+}
+
 TEST_F(JournalTest, NothingGoesHomeBeforeItsRecordIsDurable) {
   device.block_writes(is_durable_write);
   journal->append(std::array{make_page(page, 2)}, {});

@@ -1,0 +1,27 @@
+# Pacing of journal records
+
+## Problem
+
+[On separate machines](time-on-separate-machines.md), a journal write spent 9 to 16 ms in the array's network, against an idle round trip of 2. The array pays 26 µs for a request and its reply, and a node sent
+2.3 records for a delivery, because it issued each as soon as a caller waited. Only the 17th record in flight had to wait.
+
+## Options
+
+`experiments/commit_pacing/measure` puts the array behind a rate limit with a cost for each packet. These runs used a flush of 9 ms and 267 Mbit/s, which is that script at a third of the speed, so that a loaded machine
+does not distort them. 16 nodes have 8 mounts and host names.
+
+| | Deliveries/s | Records for a delivery |
+| --- | --- | --- |
+| No pacing | 1,371; 1,370; 1,343 | 2.1 |
+| While a record is in flight, the next follows after twice the queueing delay | 1,524; 1,521; 1,531 | 0.95 |
+| **Each record waits for twice the queueing delay, and at most the idle latency** | HELD | 0.61 |
+
+The first attempt was the usual group commit, and ended at one record in flight. The first caller to return then takes a record for itself, and the others wait for that and for their own: two latencies for each call.
+With a wait for every record, callers that return together stay together.
+
+## Decision
+
+The queueing delay is the least of the last four latencies, less the least that the journal has ever seen, less 1 ms. So one slow write changes nothing, and one quick write ends the pacing.
+An array that is not saturated causes none, and a rename's write waits for no other flush.
+
+The cost: an array that has become slower for another reason makes each change wait for one more of its earlier latencies, until the node rejoins. A node with one caller waits too, and gains only the shorter queue.
