@@ -1,34 +1,58 @@
 #include "base/byte_parity.h"
 
-#include <array>
+#include <cstring>
 
 namespace tandemfs {
 namespace {
 
-constexpr size_t kChunkBytes = 256;
-constexpr auto kChunkWeights = [] {
-  std::array<int16_t, kChunkBytes> weights{};
-  for (size_t index = 0; index < kChunkBytes; ++index) {
-    weights[index] = static_cast<int16_t>(kChunkBytes - index);
+constexpr uint32_t kRowBytes = 16;
+// The weighted sum of a column of this many bytes fits in 16 bits.
+constexpr uint32_t kRowCount = 16;
+constexpr uint32_t kChunkBytes = kRowBytes * kRowCount;
+
+// Compilers vectorize the plain loop with a third of this speed.
+using NarrowSums [[gnu::vector_size(kRowBytes)]] = uint16_t;
+using WideSums [[gnu::vector_size(2 * kRowBytes)]] = uint32_t;
+
+// The ByteParity of each even or each odd column.
+struct ColumnParities {
+  void add_chunk(const uint8_t* chunk, int shift) {
+    NarrowSums chunk_sums{};
+    NarrowSums chunk_weighted_sums{};
+    for (size_t row = 0; row < kRowCount; ++row) {
+      NarrowSums pairs;
+      std::memcpy(&pairs, chunk + row * kRowBytes, kRowBytes);
+      chunk_sums += (pairs >> shift) & 0xff;
+      chunk_weighted_sums += chunk_sums;
+    }
+    weighted_sums += sums * kRowCount + __builtin_convertvector(chunk_weighted_sums, WideSums);
+    sums += __builtin_convertvector(chunk_sums, WideSums);
   }
-  return weights;
-}();
+
+  void add_to(ByteParity& parity, uint32_t first_column) const {
+    for (uint32_t index = 0; index < kRowBytes / 2; ++index) {
+      parity.sum += sums[index];
+      parity.weighted_sum +=
+          weighted_sums[index] * kRowBytes - sums[index] * (first_column + 2 * index);
+    }
+  }
+
+  WideSums sums{};
+  WideSums weighted_sums{};
+};
 
 }  // namespace
 
-// Within a chunk the weights are constants of 16 bits, so the compiler vectorizes both sums.
 ByteParity compute_byte_parity(ByteSpan bytes) {
-  ByteParity parity;
+  ColumnParities even_columns;
+  ColumnParities odd_columns;
   for (; bytes.size() >= kChunkBytes; bytes = bytes.subspan(kChunkBytes)) {
-    uint16_t sum = 0;
-    int32_t weighted_sum = 0;
-    for (size_t index = 0; index < kChunkBytes; ++index) {
-      sum += bytes[index];
-      weighted_sum += kChunkWeights[index] * int16_t{bytes[index]};
-    }
-    parity.weighted_sum += parity.sum * kChunkBytes + weighted_sum;
-    parity.sum += sum;
+    even_columns.add_chunk(bytes.data(), 0);
+    odd_columns.add_chunk(bytes.data(), 8);
   }
+  ByteParity parity;
+  even_columns.add_to(parity, 0);
+  odd_columns.add_to(parity, 1);
   for (const uint8_t byte : bytes) {
     parity.sum += byte;
     parity.weighted_sum += parity.sum;

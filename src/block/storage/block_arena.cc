@@ -12,12 +12,17 @@
 namespace tandemfs {
 namespace {
 
-constexpr size_t kHugePageBlockCount = 2 * kMebibyte / kBlockBytes;
+constexpr size_t kHugePageBlockCount = kHugePageBytes / kBlockBytes;
 // The committed blocks exceed the allocated ones by at most this, and at most by a factor of 2.
 constexpr size_t kMaxLeadBlockCount = 32 * kHugePageBlockCount;
 constexpr size_t kStopCount = SIZE_MAX;
 
 }  // namespace
+
+HugePage::HugePage() {
+  madvise(data(), size(), MADV_DONTNEED);  // The allocator may have used it with small pages.
+  madvise(data(), size(), MADV_HUGEPAGE);
+}
 
 Result<std::unique_ptr<BlockArena>> BlockArena::create(size_t block_count) {
   const size_t byte_count = block_count * kBlockBytes;

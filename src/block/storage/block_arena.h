@@ -10,6 +10,13 @@
 
 namespace tandemfs {
 
+// A buffer for direct I/O that is used many times. A transfer pins one huge page in place of each
+// small one, and the device gets one segment.
+inline constexpr size_t kHugePageBytes = 2 * kMebibyte;
+struct alignas(kHugePageBytes) HugePage : std::array<uint8_t, kHugePageBytes> {
+  HugePage();  // Leaves the bytes uninitialized.
+};
+
 // Thread-safe.
 class BlockArena {
  public:

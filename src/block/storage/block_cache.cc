@@ -437,7 +437,8 @@ Status BlockCache::write_back(std::span<const uint64_t> block_offsets,
 Status BlockCache::write_blocks(std::span<const uint64_t> block_offsets,
                                 std::vector<uint64_t>& busy_offsets,
                                 std::vector<uint64_t>* failed_offsets) {
-  AlignedBuffer buffer(block_offsets.size() * kBlockBytes);
+  static_assert(kBatchBytes <= sizeof(HugePage));
+  thread_local const auto buffer = std::make_unique<HugePage>();
   std::vector<CachePage*> pages;
   std::vector<RangeWrite> writes;
   for (const uint64_t block_offset : block_offsets) {
@@ -451,7 +452,8 @@ Status BlockCache::write_blocks(std::span<const uint64_t> block_offsets,
       busy_offsets.push_back(block_offset);
       continue;
     }
-    const ByteSpan copy = buffer.get_block(pages.size()) = *page->data;
+    const std::span copy = std::span(*buffer).subspan(pages.size() * kBlockBytes, kBlockBytes);
+    std::ranges::copy(*page->data, copy.begin());
     // Filesystems and disks are quicker with a whole block.
     visit_sector_runs(page->valid_sectors == kAllSectors ? kAllSectors : page->dirty_sectors,
                       [&](uint64_t offset, uint64_t length) {

@@ -177,8 +177,7 @@ void LogWriter::add_ring_writes(uint64_t position, ByteSpan bytes) {
 }
 
 void LogWriter::add_parity_write(uint64_t position, ByteSpan group) {
-  const std::span slot =
-      slot_buffer_.get_bytes().first(kBlockBytes + get_lane_parity_bytes(group.size()));
+  const std::span slot(slot_buffer_->data(), kBlockBytes + get_lane_parity_bytes(group.size()));
   std::fill_n(slot.data(), kBlockBytes, 0);
   copy_bytes(get_struct_bytes(make_parity_descriptor(attached_run_id_, position, group.size())),
              slot.data());

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "block/adaptive_mutex.h"
+#include "block/storage/block_arena.h"
 #include "block/storage/log_reader.h"
 
 namespace tandemfs {
@@ -59,7 +60,8 @@ class LogWriter {
   uint64_t get_head_position() const { return head_position_; }
 
  private:
-  struct alignas(kBlockBytes) GroupBuffer : std::array<uint8_t, kMaxLogGroupBytes> {};
+  using GroupBuffer = HugePage;
+  static_assert(std::max(kMaxLogGroupBytes, kParitySlotBytes) <= sizeof(HugePage));
 
   LogWriter(File& log, File& image, const LogHeader& header, bool pads_first_lap)
       : log_(log),
@@ -95,7 +97,7 @@ class LogWriter {
   std::atomic<uint64_t> tail_position_ = 0;
   uint64_t padded_end_position_ = 0;
   std::unique_ptr<GroupBuffer> committing_buffer_ = std::make_unique<GroupBuffer>();
-  const AlignedBuffer slot_buffer_{kParitySlotBytes};
+  const std::unique_ptr<HugePage> slot_buffer_ = std::make_unique<HugePage>();
   uint64_t next_slot_index_ = 0;
   uint64_t attached_run_id_ = 0;
   std::vector<RangeWrite> pending_writes_;
