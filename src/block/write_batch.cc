@@ -1,6 +1,7 @@
 #include "block/write_batch.h"
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 
 namespace tandemfs {
 namespace {
@@ -17,6 +18,23 @@ bool is_valid_segment(const WriteSegment& segment, uint64_t data_bytes) {
          (is_whole || (segment.offset % kBlockBytes == 0 && segment.length == kBlockBytes)) &&
          segment.data_length <= filled_bytes &&
          uint64_t{segment.data_offset} + segment.data_length <= data_bytes;
+}
+
+bool has_overlapping_segments(const WriteBatch& batch) {
+  using Range = std::pair<uint64_t, uint64_t>;  // Its start and end.
+  boost::container::small_vector<Range, 16> ranges;
+  for (const WriteSegment& segment : batch.segments) {
+    if (segment.sectors == kReleasedSectors) {
+      ranges.emplace_back(segment.offset, segment.offset + segment.length);
+    }
+    batch.visit_ranges(segment, [&](uint64_t offset, uint64_t length, ByteSpan /*prefix*/) {
+      ranges.emplace_back(offset, offset + length);
+    });
+  }
+  std::ranges::sort(ranges);
+  return std::ranges::adjacent_find(ranges, [](Range left, Range right) {
+           return left.second > right.first;
+         }) != ranges.end();
 }
 
 }  // namespace
@@ -40,7 +58,8 @@ Result<WriteBatch> WriteBatch::decode(ByteSpan bytes, uint64_t segment_count,
     }
     total_length += segment.length;
   }
-  if (total_length > kMaxTotalLength || batch.data.size() > kMaxDataBytes) {
+  if (total_length > kMaxTotalLength || batch.data.size() > kMaxDataBytes ||
+      has_overlapping_segments(batch)) {
     return make_error(EINVAL);
   }
   return batch;

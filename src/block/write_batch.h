@@ -51,8 +51,8 @@ struct WriteBatch {
   static constexpr uint64_t kMaxDataBytes = 512 * kKibibyte;
   static constexpr uint64_t kMaxTotalLength = 3 * kMaxDataBytes;
 
-  // Fails with EINVAL if the batch is malformed or exceeds a limit, and with ENOSPC if it ends
-  // beyond `device_bytes`.
+  // Fails with EINVAL if the batch is malformed, has segments that overlap or exceeds a limit, and
+  // with ENOSPC if it ends beyond `device_bytes`.
   static Result<WriteBatch> decode(ByteSpan bytes, uint64_t segment_count, uint64_t device_bytes);
 
   ByteSpan get_segment_bytes() const {

@@ -281,6 +281,9 @@ TEST_F(BlockServerTest, InvalidOrFencedBatchChangesNothing) {
   for (const WriteSegment& segment : std::initializer_list<WriteSegment>{
            {kBlockBytes + 1, kSectorBytes},
            {kBlockBytes, 0},
+           {kBlockBytes - kSectorBytes, 2 * kSectorBytes},
+           {0, kBlockBytes, 0, 0, /*sectors=*/4},
+           {0, kBlockBytes, 0, 0, kReleasedSectors},
            {kBlockBytes, 100},
            {kDiskBytes, kSectorBytes},
            {UINT64_MAX - 511, 2 * kSectorBytes},
