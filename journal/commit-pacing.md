@@ -14,7 +14,7 @@ does not distort them. 16 nodes have 8 mounts and host names.
 | --- | --- | --- |
 | No pacing | 1,371; 1,370; 1,343 | 2.1 |
 | While a record is in flight, the next follows after twice the queueing delay | 1,524; 1,521; 1,531 | 0.95 |
-| **Each record waits for twice the queueing delay, and at most the idle latency** | HELD | 0.61 |
+| **Each record waits for twice the queueing delay, and at most the idle latency** | 1,995; 2,005; 2,028 | 0.61 |
 
 The first attempt was the usual group commit, and ended at one record in flight. The first caller to return then takes a record for itself, and the others wait for that and for their own: two latencies for each call.
 With a wait for every record, callers that return together stay together.

@@ -438,7 +438,9 @@ Status BlockCache::write_blocks(std::span<const uint64_t> block_offsets,
                                 std::vector<uint64_t>& busy_offsets,
                                 std::vector<uint64_t>* failed_offsets) {
   static_assert(kBatchBytes <= sizeof(HugePage));
-  thread_local const auto buffer = std::make_unique<HugePage>();
+  // A File may call another cache, so the buffer is not shared while it is in use.
+  thread_local std::unique_ptr<HugePage> spare_buffer;
+  auto buffer = spare_buffer ? std::move(spare_buffer) : std::make_unique<HugePage>();
   std::vector<CachePage*> pages;
   std::vector<RangeWrite> writes;
   for (const uint64_t block_offset : block_offsets) {
@@ -465,6 +467,7 @@ Status BlockCache::write_blocks(std::span<const uint64_t> block_offsets,
   }
 
   Status status = image_.write_ranges(writes);
+  spare_buffer = std::move(buffer);
   image_write_counter.add(writes.size());
   for (const RangeWrite& write : writes) {
     if (write.is_written) {
