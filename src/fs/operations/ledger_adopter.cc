@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fs/operations/context.h"
+#include "fs/operations/ledger_loader.h"
 #include "fs/transaction/transaction.h"
 
 namespace tandemfs {

@@ -8,7 +8,6 @@
 #include "format/page_address.h"
 #include "fs/allocation/join_progress.h"
 #include "fs/allocation/regions.h"
-#include "fs/buffer/block_io.h"
 #include "fs/data/file_data.h"
 #include "fs/inode/extent_tree.h"
 #include "fs/inode/xattr_store.h"
@@ -42,10 +41,6 @@ constexpr Duration kOrphanProgressTimeout = milliseconds(150);
 constexpr size_t kMaxConcurrentQueryCount = 128;
 // Bounds the memory that an overdue node can occupy on each other node. The earliest orphans stay.
 constexpr size_t kMaxRetainedOrphanCount = 32768;
-
-bool are_valid_runs(const Superblock& superblock, const std::vector<Run>& runs) {
-  return std::ranges::all_of(runs, [&](const Run& run) { return is_valid_run(superblock, run); });
-}
 
 // Frees part of an orphan. Returns whether it is gone.
 Result<bool> free_orphan(Transaction& transaction, InodeId id) {
@@ -94,64 +89,6 @@ void return_inode_locks(LockClient& locks, std::span<const Run> runs) {
 }
 
 }  // namespace
-
-Task<Result<std::unique_ptr<Ledger>>> load_ledger(OperationContext& session, uint32_t slot) {
-  const Superblock& superblock = session.superblock;
-  co_await session.journal->write_home(Ledger::get_resource(superblock, slot));
-
-  const auto decode = [&]<typename PageT>(ByteSpan bytes, uint64_t address, PageT& page) -> Status {
-    const auto image = extract_image(bytes, address, superblock.volume_id);
-    auto decoded = image ? PageT::decode(*image) : std::nullopt;
-    if (!decoded) {
-      return report_corrupt_page(address);
-    }
-    session.highest_version = std::max(session.highest_version, get_page_header(*image).version);
-    page = std::move(*decoded);
-    return {};
-  };
-  const uint64_t address = superblock.get_reservation_address(slot);
-  const Bytes pages = CO_TRY(co_await read_blocks(session, address, 2 * kBlockBytes));
-  ReservationPage reservation;
-  FreeQueuePage free_queue;
-  CO_TRY(decode(ByteSpan(pages).first(kBlockBytes), address, reservation));
-  CO_TRY(decode(ByteSpan(pages).last(kBlockBytes), superblock.get_free_queue_address(slot),
-                free_queue));
-  if (reservation.orphan_page_count > superblock.get_orphan_table_page_count() ||
-      !are_valid_runs(superblock, reservation.items) ||
-      !are_valid_runs(superblock, free_queue.items)) {
-    co_return report_corrupt_page(address);
-  }
-
-  std::vector<OrphanPage> orphan_pages(reservation.orphan_page_count);
-  if (!orphan_pages.empty()) {
-    const Bytes table = CO_TRY(co_await read_blocks(
-        session, superblock.get_orphan_page_address(slot, 0), orphan_pages.size() * kSectorBytes));
-    for (size_t index = 0; index < orphan_pages.size(); ++index) {
-      CO_TRY(decode(ByteSpan(table).subspan(index * kSectorBytes, kSectorBytes),
-                    superblock.get_orphan_page_address(slot, index), orphan_pages[index]));
-    }
-  }
-  // The chain starts with the newest page.
-  std::vector<uint64_t> overflow_addresses;
-  for (uint64_t next = orphan_pages.empty() ? 0 : orphan_pages.front().overflow_address; next != 0;
-       next = orphan_pages.back().overflow_address) {
-    if (reservation.orphan_page_count != superblock.get_orphan_table_page_count() ||
-        overflow_addresses.size() == kMaxOrphanOverflowPageCount ||
-        !is_unit_address(superblock, ChunkKind::kInodes, next)) {
-      co_return report_corrupt_page(superblock.get_orphan_page_address(slot, 0));
-    }
-    const Bytes sector = CO_TRY(co_await read_blocks(session, next, kSectorBytes));
-    OrphanOverflowPage page;
-    CO_TRY(decode(sector, next, page));
-    overflow_addresses.push_back(next);
-    orphan_pages.push_back({{page.overflow_address}, std::move(page.items)});
-  }
-  std::ranges::reverse(overflow_addresses);
-  std::ranges::reverse(std::span(orphan_pages).last(overflow_addresses.size()));
-  co_return std::make_unique<Ledger>(
-      superblock, slot, reservation, free_queue,
-      OrphanTable(superblock, slot, std::move(orphan_pages), std::move(overflow_addresses)));
-}
 
 LedgerService::LedgerService(OperationContext& session, Ledger& ledger)
     : session_(session), ledger_(ledger) {

@@ -7,12 +7,9 @@
 
 #include "format/inode_pages.h"
 #include "fs/operations/context.h"
+#include "fs/operations/ledger_loader.h"
 
 namespace tandemfs {
-
-// Reads the ledger of `slot`. The caller holds the ledger's lock exclusively, and keeps it for the
-// lifetime of the Ledger.
-Task<Result<std::unique_ptr<Ledger>>> load_ledger(OperationContext& session, uint32_t slot);
 
 class LedgerService {
  public:

@@ -2,6 +2,8 @@
 #include "file_system_fixture.h"
 #include "format/page.h"
 #include "fs/coherence/file_locks.h"
+#include "fsck/repair/repair.h"
+#include "journal/replay.h"
 
 namespace tandemfs {
 namespace {
@@ -142,6 +144,37 @@ TEST_F(RecoveryTest, CorruptInodeFailsOnlyItsFile) {
   EXPECT_EQ(read_path(1, root, "intact"), "content");
   EXPECT_THAT(check_crash_image().errors, testing::Not(testing::IsEmpty()));
   disk.write_immediately(address, original);
+}
+
+TEST_F(RecoveryTest, DamagedLedgerPageCostsOnlyItsSpace) {
+  const Superblock& superblock = cluster.get_superblock();
+  SimulatedDisk& disk = cluster.get_disk();
+  for (const uint64_t address :
+       {superblock.get_reservation_address(0), superblock.get_free_queue_address(0),
+        superblock.get_orphan_page_address(0, 0)}) {
+    const std::string name = std::to_string(address);
+    create_file(0, root, "before-" + name, "before");
+    create_file(0, root, "orphan", "referenced");
+    ASSERT_TRUE(unlink(0, root, "orphan"));
+    lose_all_power();
+    // Replay would replace a page of which the journal has a whole image.
+    ASSERT_TRUE(simulator.run(replay_journals(disk, std::nullopt)));
+    disk.write_immediately(address, Bytes(kSectorBytes, 0xee));
+    mount_all_nodes();
+    for (const uint32_t node : {0, 1}) {
+      create_file(node, root, fmt::format("after-{}-{}", node, name), "after");
+    }
+    lose_all_power();
+    mount_all_nodes();
+    EXPECT_EQ(read_path(1, root, "before-" + name), "before");
+    EXPECT_EQ(read_path(1, root, "after-0-" + name), "after");
+  }
+  EXPECT_THAT(check_crash_image().errors, testing::Not(testing::IsEmpty()));
+
+  lose_all_power();
+  ASSERT_TRUE(simulator.run(repair_volume(disk, {})));
+  mount_all_nodes();
+  EXPECT_EQ(list(1, root).size(), 2 + 9);  // With "." and "..", and without lost+found.
 }
 
 TEST_F(RecoveryTest, MountRefusesDuplicateNodeIdAndWrongKey) {
