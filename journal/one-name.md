@@ -96,3 +96,31 @@ gave 3,150, and was not kept, because it needs a retry limit to rule out starvat
 24,000 simulator seeds passed, with 103,000 absorbed renames. On 16 real nodes with readers, a run on
 one name was verified through a node kill, a lock-server kill and a pause past the lease, and fsck
 found the volume clean.
+
+## The lookups of the target
+
+The target rose to 5,000 a second, and 64 real nodes made 3,090 where the simulator made 5,455. [The time profile](where-the-time-goes.md) showed 6.6 lock waits and 4.2
+revocations for each rename. The model had one lookup of the target. The kernel sends two: its dentry has the node's own last file, so the revalidation fails and it looks the name up again.
+With that in the model, the simulator gave 2,905.
+
+A turn is a shared grant to all waiting lookups and then one exclusive grant. Each lookup took a turn. The rename's request then just missed the exclusive grant that followed, and
+so took two more. Now the lookup of a rename's target keeps the shared grant until the rename asks for the bucket.
+
+`simulate-deliveries --request 100 --continuous --change-name --threads 1 --round-trip 300 --names 1`, second 2. The second column adds `--nodes 8 --threads 4 --readers 1 --names 16` with a round trip of 0.2 ms and a flush of 0.1.
+
+| Each row adds to the one above | One name: renames/s; revocations for each | 16 names with readers |
+| --- | --- | --- |
+| Before | 2,905; 3.97 | 3,311 |
+| Keep a revoked bucket until the rename, and then return the replaced inode unasked | 4,764; 1.25 | 3,355 |
+| Also a bucket that is not revoked yet, if its grant had to wait | 4,788; 1.24 | 3,339 |
+| Send the rename's request before the release | 4,340; 2.21 | 3,367 |
+| **After such a wait, do not request the replaced inode with the bucket** | 6,082; 1.14 | 3,251 |
+| The last row, with the request after the release | 4,820; 1.20 | 3,199 |
+
+As merged, with no hold of an exclusive grant, it makes 5,960 and 3,260.
+
+The last two changes gain only together. The last node to release used to be too late for its own turn, and its request then divided the queue of lookups. Once it is in time, no bucket is
+revoked when the lookups end, so every rename asked for the inode that only one of them replaces. The cost is 2% with readers on 16 names.
+
+Not built: answering the target's lookup without a lock, since the volume decides anyway. The kernel acts on that answer for `RENAME_NOREPLACE`, `RENAME_EXCHANGE`, sticky directories and mount
+points, and the node recognizes a rename's lookup only by the order of requests. A wrong guess would then be a wrong answer. As built, it costs the other nodes 1 ms.

@@ -117,6 +117,7 @@ class LockGuard {
   // Returns whether the current grant had to wait for another node's kShared or kExclusive
   // hold, and clears that flag.
   bool consume_contention_flag() const;
+  bool has_contention_flag() const;
 
   // Whether another node is waiting for the lock now.
   bool is_revoked() const;
@@ -146,6 +147,9 @@ class LockGuard {
   // Waits until another node requests a conflicting mode, or a local request queues behind
   // this guard.
   Task<> wait_until_contended() const;
+  // Admits local kShared requests although the lock is revoked, and returns when a kExclusive one
+  // queues or after `timeout`. Requires kShared. Returns at once the second time for one grant.
+  Task<> postpone_revocation(Duration timeout) const;
   // Calls LockOwner::handle_contention once at that moment instead, possibly before it returns.
   void request_contention_notice() const;
 

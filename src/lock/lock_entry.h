@@ -63,6 +63,8 @@ class LockEntry : public boost::intrusive::list_base_hook<>, public GuardedState
   bool was_contended : 1 = false;
   bool needs_contention_notice : 1 = false;
   bool server_has_value : 1 = false;
+  bool has_postponed_revocation : 1 = false;  // Under the current grant.
+  bool is_revocation_postponed : 1 = false;
 
   ChangeSummary unreported_changes;
   uint64_t last_change_sequence = 0;  // The journal record of the last of them.

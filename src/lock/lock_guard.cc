@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/check.h"
 #include "lock/node_lock_table.h"
 
@@ -8,6 +10,19 @@ Task<> wait_for_contention(LockEntry& entry) {
   if (!entry.is_contended()) {
     co_await entry.contention_waiters.wait();
   }
+}
+
+Task<> admit_readers_until(LockEntry& entry, Instant deadline) {
+  if (entry.has_postponed_revocation) {
+    co_return;
+  }
+  entry.has_postponed_revocation = true;
+  entry.is_revocation_postponed = true;
+  const auto is_writer = [](const LocalWaiter& waiter) { return waiter.mode != LockMode::kShared; };
+  while (get_time() < deadline && std::ranges::none_of(entry.waiters, is_writer)) {
+    co_await entry.contention_waiters.wait_until(deadline);
+  }
+  entry.is_revocation_postponed = false;
 }
 
 }  // namespace
@@ -37,6 +52,8 @@ bool LockGuard::consume_contention_flag() const {
   get_entry().was_contended = false;
   return was_contended;
 }
+
+bool LockGuard::has_contention_flag() const { return get_entry().was_contended; }
 
 bool LockGuard::is_revoked() const { return get_entry().is_revoked(); }
 
@@ -77,5 +94,10 @@ void LockGuard::request_contention_notice() const {
 }
 
 Task<> LockGuard::wait_until_contended() const { return wait_for_contention(get_entry()); }
+
+Task<> LockGuard::postpone_revocation(Duration timeout) const {
+  CHECK(mode_ == LockMode::kShared);
+  return admit_readers_until(get_entry(), get_time() + timeout);
+}
 
 }  // namespace tandemfs

@@ -137,7 +137,9 @@ void NodeLockTable::advance_entry(LockEntry& entry) {
     demote_entry(entry, *retained_mode);
     admit_waiters(entry);
   }
-  if (!entry.has_request() && !entry.is_revoked()) {
+  // An upgrade that precedes the release is queued before the next holder's grant, and so can be
+  // absorbed by it. The server cannot tell it from one that has crossed the revocation.
+  if (!entry.has_request() && (!entry.is_revoked() || entry.is_revocation_postponed)) {
     const LockMode mode = choose_request_mode(entry);
     if (mode != LockMode::kNone && satisfies_mode(mode, entry.mode)) {
       request_mode(entry, mode);
@@ -161,7 +163,8 @@ void NodeLockTable::advance_entry(LockEntry& entry) {
 void NodeLockTable::admit_waiters(LockEntry& entry) {
   while (!entry.waiters.empty()) {
     LocalWaiter& waiter = entry.waiters.front();
-    if ((entry.is_revoked() && !waiter.has_turn) || !entry.permits_guard(waiter.mode)) {
+    if ((entry.is_revoked() && !waiter.has_turn && !entry.is_revocation_postponed) ||
+        !entry.permits_guard(waiter.mode)) {
       return;
     }
     entry.waiters.pop_front();
@@ -240,6 +243,7 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
   entry.revoking_mode = LockMode::kNone;
   entry.is_sole_holder = false;
   entry.has_no_subscriber = false;
+  entry.has_postponed_revocation = entry.is_revocation_postponed = false;
   entry.first_broadcast_sequence = UINT64_MAX;
   if (retained_mode <= LockMode::kReference) {
     if (!is_bug_planted(PlantedBug::kKeepPageAfterRevocation)) {

@@ -30,6 +30,11 @@ class OverwrittenName final : public AbsorbableName {
   HashedName name_;
 };
 
+// For the lookup of a rename's target, which has found `file`. If other nodes compete for the
+// bucket, keeps it until the rename asks for it, so that the other node's turn can absorb the
+// rename.
+Status hold_bucket_for_rename(const Directory& directory, HashedName name, ResourceId file);
+
 // Lets the transaction, which replaces the file `name` with another, absorb the waiting renames.
 Status announce_overwrite(const Directory& directory, HashedName name);
 

@@ -1,5 +1,6 @@
 #include "fs/operations/lookup.h"
 
+#include "fs/directory/rename_absorption.h"
 #include "fs/operations/context.h"
 #include "fs/operations/name_resolution.h"
 
@@ -25,6 +26,8 @@ Result<Attributes> look_up_name(Transaction& transaction, const Credentials& cal
   if (inode.id.is_directory) {
     transaction.get_session<OperationContext>().prefetcher.record_path_step(
         hashed_name.hash, inode.directory_root_address);
+  } else if (caller.is_renaming) {
+    TRY(hold_bucket_for_rename(directory, hashed_name, inode.get_resource()));
   }
   transaction.add_reference(inode.id);
   return inode.get_attributes();

@@ -50,7 +50,7 @@ Task<Status> LookupHandler::serve_lookup(Request& request) {
   const EntryName entry{request.get_node_id(), request.get_name()};
   context_.entry_cache.record_request(thread_id);
   moved_directories_.erase_deferred_error(thread_id);
-  const Credentials caller = get_credentials(request);
+  Credentials caller = get_credentials(request);
   const auto start_time = NodeTable::Clock::now();
   const Status status = co_await look_up_entry(request, caller, entry, start_time);
   context_.walk_barrier.leave_directory(thread_id);
@@ -75,14 +75,14 @@ Task<Result<Attributes>> LookupHandler::look_up_restarted_create(const Credentia
       caller, context_.get_inode(entry.parent), entry.name);
 }
 
-Task<Status> LookupHandler::look_up_entry(Request& request, const Credentials& caller,
-                                          EntryName entry,
+Task<Status> LookupHandler::look_up_entry(Request& request, Credentials& caller, EntryName entry,
                                           NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = request.get_thread_id();
   if (context_.dentry_mover.is_helper(thread_id)) {
     co_return co_await moved_directories_.look_up_for_mover(request, entry);
   }
   CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry));
+  caller.is_renaming = context_.rename_guard.is_rename_target(thread_id);
   const NodeId hashed_directory = context_.nodes.find_hashed_directory(entry);
   const InodeId parent = context_.get_inode(entry.parent);
   InodeId watched_directory =

@@ -18,7 +18,7 @@ class LookupHandler {
   Task<Result<Attributes>> look_up_restarted_create(const Credentials& caller, EntryName entry);
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.
-  Task<Status> look_up_entry(Request& request, const Credentials& caller, EntryName entry,
+  Task<Status> look_up_entry(Request& request, Credentials& caller, EntryName entry,
                              NodeTable::Clock::time_point start_time);
   Task<Status> reply_to_lookup(Request& request, EntryName entry, const Attributes& attributes,
                                NodeTable::Clock::time_point start_time, NodeId hashed_directory,

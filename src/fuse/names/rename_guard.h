@@ -83,6 +83,8 @@ class RenameGuard {
   // Follows each READLINK.
   void record_symbolic_link(pid_t thread_id);
   bool is_restarted(pid_t thread_id) const;
+  // Whether the lookup that begin_lookup has just seen is probably of a rename's target.
+  bool is_rename_target(pid_t thread_id) { return histories_[thread_id].is_rename_target; }
   // Whether the paths of `call` may have "..", or a symbolic link that might.
   bool may_walk_to_parent(pid_t thread_id, const SystemCall& call) const;
 

@@ -295,7 +295,14 @@ Task<> DeliveryModel::deliver_messages(FileSystem& file_system, Mount& mount) {
     co_await wait_for_kernel();
     Result<Attributes> target = make_error(ENOENT);
     if (!options_.uses_rename_ioctl) {
-      target = co_await file_system.lookup({}, delivered, target_name);
+      const Credentials renamer{.is_renaming = true};
+      target = co_await file_system.lookup(renamer, delivered, target_name);
+      // The kernel's dentry has another inode, so it repeats the lookup.
+      if (target) {
+        file_system.drop_references(target->id, 1);
+        co_await wait_for_kernel();
+        target = co_await file_system.lookup(renamer, delivered, target_name);
+      }
     }
     if (previous_file) {
       file_system.drop_references(*previous_file, 1);

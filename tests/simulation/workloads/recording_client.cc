@@ -104,8 +104,10 @@ Task<Handle> RecordingClient::open_workload_directory(std::string name) {
 
 Task<Handle> RecordingClient::lookup(Path path) {
   const size_t index = record_invocation(make_operation(OperationType::kLookup, nullptr, path));
+  Credentials caller = root_user_;
+  caller.is_renaming = index % 2 == 0;  // Only a hint, so it may be wrong.
   auto call = cache_ ? cache_->lookup(path.directory->id, path.name)
-                     : file_system_.lookup(root_user_, path.directory->id, path.name);
+                     : file_system_.lookup(caller, path.directory->id, path.name);
   co_return record_opened_inode(index, co_await call);
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/counter.h"
 #include "file_system_fixture.h"
 
 namespace tandemfs {
@@ -33,6 +34,12 @@ class RenameAbsorptionTest : public FileSystemTest {
       if (has_second_links) {
         (co_await file_system.link(caller, file, root, name)).value();
       }
+      for (int count = 0; count < lookup_count; ++count) {
+        if (const auto found = co_await file_system.lookup(renamer, target, "name")) {
+          file_system.drop_references(found->id, 1);
+        }
+        co_await sleep_for(50us);
+      }
       const RenameResult result =
           (co_await file_system.rename(caller, source, name, target, "name", RenameMode::kReplace))
               .value();
@@ -55,6 +62,8 @@ class RenameAbsorptionTest : public FileSystemTest {
 
   InodeId source;
   InodeId target;
+  int lookup_count = 0;  // Of the target, before each rename.
+  Credentials renamer;
   uint32_t finished_count = 0;
   uint32_t absorbed_count = 0;
 };
@@ -75,6 +84,47 @@ TEST_F(RenameAbsorptionTest, RenamesWithinOneDirectoryAreAbsorbed) {
   source = target = create_directory(0, root, "new");
   run_race();
   EXPECT_GT(absorbed_count, 0);
+  expect_one_last_file();
+}
+
+TEST_F(RenameAbsorptionTest, LookupsOfARenameShareOneGrantOfTheBucket) {
+  source = create_directory(0, root, "tmp");
+  target = create_directory(0, root, "new");
+  lookup_count = 2;
+  const auto count_revocations = [this](bool is_renaming) {
+    renamer.is_renaming = is_renaming;
+    finished_count = 0;
+    const uint64_t initial_count = Counter::get_all_values().at("lock.client.revocations");
+    run_race();
+    return Counter::get_all_values().at("lock.client.revocations") - initial_count;
+  };
+  count_revocations(false);  // The directories split.
+  const uint64_t count_without_hint = count_revocations(false);
+  EXPECT_LT(count_revocations(true), count_without_hint * 3 / 4);
+  expect_one_last_file();
+}
+
+// The hint is wrong: no rename follows these lookups.
+TEST_F(RenameAbsorptionTest, EndlessLookupsOfATargetStarveNoRename) {
+  source = create_directory(0, root, "tmp");
+  target = create_directory(0, root, "new");
+  renamer.is_renaming = true;
+  const auto poll_target = [this](FileSystem& file_system) -> Task<> {
+    while (finished_count < kNodeCount - 1) {
+      if (const auto found = co_await file_system.lookup(renamer, target, "name")) {
+        file_system.drop_references(found->id, 1);
+      }
+      co_await sleep_for(50us);
+    }
+    ++finished_count;
+  };
+  const uint64_t initial_count = Counter::get_all_values().at("fs.buckets_held_for_renames");
+  cluster.spawn_client(0, poll_target(get_node(0)));
+  for (uint32_t node = 1; node < kNodeCount; ++node) {
+    cluster.spawn_client(node, rename_files(node, /*has_second_links=*/false));
+  }
+  ASSERT_TRUE(simulator.run_until([this] { return finished_count == kNodeCount; }, 5s));
+  EXPECT_GT(Counter::get_all_values().at("fs.buckets_held_for_renames"), initial_count);
   expect_one_last_file();
 }
 
