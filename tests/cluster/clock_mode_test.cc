@@ -1,3 +1,5 @@
+#include <sys/xattr.h>
+
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -44,6 +46,26 @@ TEST_F(ClockModeTest, ConfigurationWithoutTheSettingStaysStoppable) {
   start_cluster({.node_count = 1});
   EXPECT_TRUE(does_each_stat_ping());
   EXPECT_EQ(query_first_node()["clock_mode"], "stoppable");
+}
+
+// Each of these calls starts with a request that resembles a later check of the previous call.
+TEST_F(ClockModeTest, EachCallThatStartsAtADescriptorPings) {
+  start_cluster({.node_count = 1, .clock_mode = "stoppable"});
+  const FileDescriptor root = open_file(get_mount(0), O_DIRECTORY);
+  const int directory = root.get();
+  const std::vector<std::function<int()>> calls = {
+      [&] { return get_errno(unlinkat(directory, "absent", 0)); },
+      [&] { return get_errno(openat(directory, "absent", O_RDONLY | O_CLOEXEC)); },
+      [&] { return get_errno(renameat(directory, "absent", directory, "target")); },
+      [&] { return get_errno(fgetxattr(directory, "system.posix_acl_access", nullptr, 0)); }};
+  constexpr uint64_t kCallCount = 100;
+  for (size_t index = 0; index < calls.size(); ++index) {
+    const uint64_t initial_count = query_counter("node-0", "block.client.pings");
+    for (uint64_t count = 0; count < kCallCount; ++count) {
+      ASSERT_THAT(calls[index](), testing::AnyOf(ENOENT, ENODATA)) << index;
+    }
+    EXPECT_GE(query_counter("node-0", "block.client.pings") - initial_count, kCallCount) << index;
+  }
 }
 
 TEST_F(ClockModeTest, StatusNamesTheSettingWhilePingsLimitANode) {

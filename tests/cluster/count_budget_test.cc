@@ -13,6 +13,8 @@ constexpr uint64_t kDeliveryCount = 200;
 constexpr double kBackgroundAllowance = 0.5;
 // CallerFilter inspects each thread once a second.
 constexpr double kProcfsReadCount = 0.01;
+// A create's permission check pings on a kernel whose compiler has inlined lookup_open.
+constexpr double kInlinedCheckCount = 1;
 
 struct CountLimit {
   std::string process;
@@ -89,13 +91,13 @@ TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
 }
 
 // Each permission check reads an ACL.
-TEST_F(CountBudgetTest, DeliveryIntoAnotherUsersDirectory) {
-  start_cluster({.node_count = 1});
+TEST_F(CountBudgetTest, DeliveryIntoAnotherUsersDirectoryWithAStoppableClock) {
+  start_cluster({.node_count = 1, .clock_mode = "stoppable"});
   const Path mailbox = create_mailbox("", std::filesystem::perms::all);
   for (const Path& path : {mailbox, mailbox / "tmp", mailbox / "new"}) {
     ASSERT_EQ(chown(path.c_str(), 0, 0), 0);
   }
-  check_counts(mailbox, {{"node-0", "fuse.requests", 28}, {"node-0", "fuse.xattr_reads", 9}});
+  check_counts(mailbox, {{"node-0", "fuse.requests", 28}, {"node-0", "fuse.xattr_reads", 9}, {"node-0", "block.client.pings", 7 + kInlinedCheckCount}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
@@ -109,13 +111,13 @@ TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectoryWithAStoppableClock) {
   start_cluster({.node_count = 1, .clock_mode = "stoppable"});
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
-               {{"node-0", "fuse.requests", 19}, {"node-0", "block.client.pings", 10}});
+               {{"node-0", "fuse.requests", 19}, {"node-0", "block.client.pings", 7 + kInlinedCheckCount}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildirWithAStoppableClock) {
   start_cluster({.node_count = 1, .clock_mode = "stoppable"});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
-               {{"node-0", "fuse.requests", 28}, {"node-0", "block.client.pings", 19}});
+               {{"node-0", "fuse.requests", 28}, {"node-0", "block.client.pings", 16 + kInlinedCheckCount}});
 }
 
 }  // namespace

@@ -144,16 +144,19 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  Task<Result<CachedAttributes>> get_cached_attributes(InodeId id) override {
-    return supervisor_.run_operation([=](Transaction& transaction) -> Result<CachedAttributes> {
-      Directory directory(transaction);
-      TRY(load_inode_into(transaction, id, LockMode::kShared, directory.inode));
-      if (!has_cached_times(directory)) {
-        return CachedAttributes{directory.inode.get_attributes()};
-      }
-      Attributes attributes = TRY(get_directory_attributes(directory));
-      return CachedAttributes{std::move(attributes), /*is_complete=*/true};
-    });
+  Task<Result<CachedAttributes>> get_cached_attributes(InodeId id,
+                                                       Confirmation confirmation) override {
+    return supervisor_.run_operation(
+        [=](Transaction& transaction) -> Result<CachedAttributes> {
+          Directory directory(transaction);
+          TRY(load_inode_into(transaction, id, LockMode::kShared, directory.inode));
+          if (!has_cached_times(directory)) {
+            return CachedAttributes{directory.inode.get_attributes()};
+          }
+          Attributes attributes = TRY(get_directory_attributes(directory));
+          return CachedAttributes{std::move(attributes), /*is_complete=*/true};
+        },
+        {.kind = get_query_kind(confirmation)});
   }
 
   Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
@@ -175,11 +178,13 @@ class ClusterFileSystem final : public FileSystem {
   }
 
   Task<Result<std::string>> get_xattr(const Credentials& caller, InodeId inode,
-                                      std::string_view name) override {
-    return supervisor_.run_operation([=, &caller](Transaction& transaction) {
-      transaction.inode_use = InodeUse::kMetadata;
-      return get_inode_xattr(transaction, caller, inode, name);
-    });
+                                      std::string_view name, Confirmation confirmation) override {
+    return supervisor_.run_operation(
+        [=, &caller](Transaction& transaction) {
+          transaction.inode_use = InodeUse::kMetadata;
+          return get_inode_xattr(transaction, caller, inode, name);
+        },
+        {.kind = get_query_kind(confirmation)});
   }
 
   Task<Result<std::vector<std::string>>> list_xattrs(const Credentials& caller,
@@ -405,6 +410,11 @@ class ClusterFileSystem final : public FileSystem {
 
   bool is_stalled() const override {
     return supervisor_.find_session() == nullptr || !node_.membership->has_lease();
+  }
+
+  bool is_lease_trusted() const override {
+    const CoherenceContext* const session = supervisor_.find_session();
+    return session != nullptr && session->is_lease_trusted();
   }
 
   Task<> wait_for_end_of_stall() override {

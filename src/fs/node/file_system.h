@@ -53,6 +53,8 @@ class FileSystem {
   virtual Task<> unmount() = 0;
 
   virtual InodeId get_root() const = 0;
+  // Whether a confirmation would now need no ping.
+  virtual bool is_lease_trusted() const = 0;
 
   // lookup, create, open_or_create and link each add one reference to the inode that they
   // return. A referenced inode is not freed, whichever node unlinks it.
@@ -73,7 +75,8 @@ class FileSystem {
     bool is_complete = false;  // They are those of get_attributes, else those of get_inode_fields.
   };
   // Waits for no more than get_inode_fields does.
-  virtual Task<Result<CachedAttributes>> get_cached_attributes(InodeId directory) = 0;
+  virtual Task<Result<CachedAttributes>> get_cached_attributes(
+      InodeId directory, Confirmation confirmation = Confirmation::kRequired) = 0;
   virtual Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                                   AttributeChanges changes) = 0;
   // `mask` combines R_OK, W_OK and X_OK. Opening an inode is this check alone.
@@ -81,8 +84,9 @@ class FileSystem {
                                     Confirmation confirmation = Confirmation::kRequired) = 0;
 
   // Extended attributes, ACLs included, with the rules of xattr(7) and acl(5).
-  virtual Task<Result<std::string>> get_xattr(const Credentials& caller, InodeId inode,
-                                              std::string_view name) = 0;
+  virtual Task<Result<std::string>> get_xattr(
+      const Credentials& caller, InodeId inode, std::string_view name,
+      Confirmation confirmation = Confirmation::kRequired) = 0;
   virtual Task<Result<std::vector<std::string>>> list_xattrs(const Credentials& caller,
                                                              InodeId inode) = 0;
   // Removes the attribute if `value` is nullopt. `flags` is 0, XATTR_CREATE or XATTR_REPLACE.

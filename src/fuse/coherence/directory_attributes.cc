@@ -15,15 +15,17 @@ Counter busy_stat_count("fuse.busy_directory_stats");
 }  // namespace
 
 Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, InodeId directory,
-                                                             dev_t device) {
-  auto cached = co_await file_system_.get_cached_attributes(directory);
+                                                             dev_t device,
+                                                             bool is_confirmed_check) {
+  auto cached = co_await file_system_.get_cached_attributes(
+      directory, is_confirmed_check ? Confirmation::kInherited : Confirmation::kRequired);
   const bool is_busy = cached && !cached->is_complete;
   Result<Attributes> attributes = std::move(cached).map(&FileSystem::CachedAttributes::attributes);
-  if (is_busy && co_await detector_.is_checking_permission(thread_id)) {
+  if (is_busy && (is_confirmed_check || co_await detector_.is_checking_permission(thread_id))) {
     permission_check_count.add();
   } else if (is_busy) {
     busy_stat_count.add();
-    attributes = co_await file_system_.get_attributes(directory);
+    attributes = co_await file_system_.get_attributes(directory, Confirmation::kInherited);
   }
   // Every path walk begins with this request.
   if (file_system_.get_move_watcher().may_have_missed_moves()) {

@@ -12,16 +12,18 @@ namespace tandemfs {
 
 class DirectoryAttributes {
  public:
-  explicit DirectoryAttributes(FileSystem& file_system) : file_system_(file_system) {}
+  DirectoryAttributes(FileSystem& file_system, PermissionCheckDetector& detector)
+      : file_system_(file_system), detector_(detector) {}
 
-  // `device` is that of the mount.
-  Task<Result<Attributes>> get_attributes(pid_t thread_id, InodeId directory, dev_t device);
+  // `device` is that of the mount. `is_confirmed_check` is from ConfirmationSelector.
+  Task<Result<Attributes>> get_attributes(pid_t thread_id, InodeId directory, dev_t device,
+                                          bool is_confirmed_check);
 
  private:
   Task<> wait_for_missed_moves(pid_t thread_id, dev_t device);
 
   FileSystem& file_system_;
-  PermissionCheckDetector detector_;
+  PermissionCheckDetector& detector_;
 };
 
 }  // namespace tandemfs

@@ -80,8 +80,10 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
     co_await listing_barrier_.delay_rename(thread_id, node);
   }
   CO_TRY(co_await moved_directories_.check_directory_node(thread_id, node));
+  const bool is_confirmed_check =
+      co_await context_.confirmation_selector.is_getattr_confirmed(thread_id, node);
   const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
-      thread_id, kernel_node.inode, context_.get_device_number()));
+      thread_id, kernel_node.inode, context_.get_device_number(), is_confirmed_check));
   const bool is_removed = attributes.link_count == 0;
   if (is_removed) {
     context_.connection.record_removed_directory(node);

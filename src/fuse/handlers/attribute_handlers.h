@@ -15,7 +15,7 @@ class GetattrHandler {
       : context_(context),
         moved_directories_(moved_directories),
         listing_barrier_(listing_barrier),
-        directory_attributes_(context.file_system) {}
+        directory_attributes_(context.file_system, context.check_detector) {}
 
   HandlerResult serve_getattr(Request& request);
 

@@ -2,6 +2,7 @@
 
 // What the handlers of one mount share: the volume, and the model of the kernel's state.
 
+#include "fuse/coherence/confirmation_selector.h"
 #include "fuse/coherence/kernel_pages.h"
 #include "fuse/coherence/kernel_sizes.h"
 #include "fuse/handlers/request.h"
@@ -39,6 +40,8 @@ struct MountContext : boost::noncopyable {
   CacheInvalidator invalidator;
   KernelPages kernel_pages;
   KernelSizes kernel_sizes;
+  PermissionCheckDetector check_detector;
+  ConfirmationSelector confirmation_selector{file_system, check_detector};
   DentryMover dentry_mover;
   MoveFollower move_follower;
   EntryCache entry_cache;

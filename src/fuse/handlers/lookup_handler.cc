@@ -49,6 +49,7 @@ Task<Status> LookupHandler::serve_lookup(Request& request) {
   const pid_t thread_id = request.get_thread_id();
   const EntryName entry{request.get_node_id(), request.get_name()};
   context_.entry_cache.record_request(thread_id);
+  context_.confirmation_selector.record_lookup(thread_id, entry.parent);
   moved_directories_.erase_deferred_error(thread_id);
   Credentials caller = get_credentials(request);
   const auto start_time = NodeTable::Clock::now();

@@ -29,8 +29,12 @@ Task<Status> get_xattr(MountContext& context, Request& request) {
   }
   const std::string_view name = request.get_name<fuse_getxattr_in>();
   const Credentials caller = get_credentials(request);
-  const Result<std::string> value =
-      co_await context.file_system.get_xattr(caller, context.get_inode(node), name);
+  const InodeId inode = context.get_inode(node);
+  const bool is_confirmed =
+      inode.is_directory && name == "system.posix_acl_access" &&
+      co_await context.confirmation_selector.is_acl_read_confirmed(request.get_thread_id());
+  const Result<std::string> value = co_await context.file_system.get_xattr(
+      caller, inode, name, is_confirmed ? Confirmation::kInherited : Confirmation::kRequired);
   if (name.starts_with("system.posix_acl_")) {
     co_await context.kernel_sizes.get_permissions().prepare_acl_reply(request.get_thread_id(),
                                                                       node);
