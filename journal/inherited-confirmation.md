@@ -22,14 +22,40 @@ was therefore current at some moment of the call. That is the argument for a pin
 
 The kernel would skip that GETATTR only if it had cached attributes, which no reply permits.
 
-## What remains
-
-Each GETATTR of a directory can be a whole call: `fstat` of a descriptor that the node never saw opened, as with `O_PATH`. Its request equals that of a permission check.
-The same holds for the GETXATTR of an ACL. So they all ping, and three of them are inside the kernel's locks.
-
 | Pings for a delivery (`CountBudgetTest`) | Before | After |
 | --- | --- | --- |
 | Top-level directory | 14 | 10 |
 | Maildir of mode 0700 | 23 | 19 |
 
-The three frozen-clock tests of `StoppedMachineTest` pass. The caller's kernel stack can prove that those three checks follow a path walk; [serial-section.md](serial-section.md) has that experiment.
+The three frozen-clock tests of `StoppedMachineTest` pass.
+
+## Checks that follow the walk
+
+Each GETATTR of a directory can be a whole call: `fstat` of a descriptor that the node never saw opened, as with `O_PATH`. Its request equals that of a permission check.
+The same holds for the GETXATTR of an ACL. So they all pinged, and three or six of them inside the kernel's locks. `ConfirmationSelector` now asks procfs:
+
+| Request | Proof that the call has had a confirmation |
+| --- | --- |
+| GETATTR | The stack has `fuse_permission`, `inode_permission`, and then `lookup_open`, `vfs_rename`, `vfs_link`, `vfs_unlink`, `vfs_mkdir` or `vfs_rmdir`. The system calls reach those only after `link_path_walk` has checked the same directory |
+| GETXATTR of a directory's access ACL | It is a permission check, and `fuse_permission` sends GETATTR first |
+
+A name that is missing or inlined only costs the ping. [The first prototype](serial-section.md#tried-and-not-kept) was rejected for 75 µs of CPU time for each check. That was three opens and four reads.
+One read through an open descriptor suffices, because the thread cannot leave its call, and a truncated stack proves nothing. The thread's previous requests select the candidates, so a walk's checks read no stack.
+
+| Pings for a delivery | Before | After | Inside the kernel's locks |
+| --- | --- | --- | --- |
+| Top-level directory | 10 | 7 | 3; 0 |
+| The same, of another owner | 19 | 7 | 6; 0 |
+| Maildir of mode 0700 | 19 | 16 | 3; 0 |
+
+Two nodes with one mount and 8 threads each made 990 and 1,080 deliveries a second instead of 908 and 975, on a machine with a load average of 120.
+
+## What remains
+
+Each component of a walk pings, since nothing cheap shows that a GETATTR is not the first of its call.
+
+| Idea | Why it proves nothing |
+| --- | --- |
+| The previous request was for the parent, and the registers are equal | A loop can pass one buffer with another path, relative to a working directory |
+| Skip the ping if a rename or create must follow | The walk can leave through `..`, a symbolic link or a submount, and the call then succeeds without a further request |
+| A `perf_event_open` counter of the thread's `raw_syscalls:sys_enter`, which numbers its calls | It would leave one ping for each call. But any BPF program on that tracepoint that returns 0 stops the counter silently (`perf_trace_run_bpf_submit`), and a stopped counter reads as "the same call". Not built |

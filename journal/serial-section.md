@@ -51,7 +51,7 @@ With 4 nodes and 8,000 entries on a loaded machine, it took 146 µs after 1.5 s 
 | R | The node polls while a rename waits, if CPUs are spare | 9,204; 9,277; 8,411 | 9,189; 9,467; 8,566 | Within the noise, also unbound (7,050; 6,738; 5,037) and on one node (639; 591; 602). It takes a whole CPU for each busy mount |
 | V | The block and lock servers poll for 1 ms | The same | 10,057; 10,083; 8,362 | It meets the target, at 1,590 µs, but the servers give up their real-time priority, and it gains nothing on a busy host. `polling` in the servers' configuration selects it |
 | X | During the path walk, the node reads the name from the caller's memory and fetches its bucket | 7,348; 7,874; 6,440 | 7,710; 8,191; 6,636 | It removes 330 µs from the LOOKUPs, and the handoffs grow by 300. Reading that memory can block, so it would also need a helper thread |
-| S | With `stoppable`, no ping if the kernel stack shows `vfs_rename` or `lookup_open`, which follow a confirmed walk | 6,068; 5,951; 5,176 | 6,514; 6,266; 5,315 | A reliable read of the stack takes about 75 µs of CPU time, three times for each delivery. The create's check did not get faster. Freshness would depend on the kernel's symbol names |
+| S | With `stoppable`, no ping if the kernel stack shows `vfs_rename` or `lookup_open`, which follow a confirmed walk | 6,068; 5,951; 5,176 | 6,514; 6,266; 5,315 | A reliable read of the stack takes about 75 µs of CPU time, three times for each delivery. The create's check did not get faster. Freshness would depend on the kernel's symbol names. [A cheaper form](inherited-confirmation.md#checks-that-follow-the-walk) was kept later |
 
 Wrong guesses:
 

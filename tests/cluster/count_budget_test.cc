@@ -97,7 +97,9 @@ TEST_F(CountBudgetTest, DeliveryIntoAnotherUsersDirectoryWithAStoppableClock) {
   for (const Path& path : {mailbox, mailbox / "tmp", mailbox / "new"}) {
     ASSERT_EQ(chown(path.c_str(), 0, 0), 0);
   }
-  check_counts(mailbox, {{"node-0", "fuse.requests", 28}, {"node-0", "fuse.xattr_reads", 9}, {"node-0", "block.client.pings", 7 + kInlinedCheckCount}});
+  check_counts(mailbox, {{"node-0", "fuse.requests", 28},
+                         {"node-0", "fuse.xattr_reads", 9},
+                         {"node-0", "block.client.pings", 7 + kInlinedCheckCount}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
@@ -110,14 +112,16 @@ TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
 
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectoryWithAStoppableClock) {
   start_cluster({.node_count = 1, .clock_mode = "stoppable"});
-  check_counts(create_mailbox("", std::filesystem::perms(0755)),
-               {{"node-0", "fuse.requests", 19}, {"node-0", "block.client.pings", 7 + kInlinedCheckCount}});
+  check_counts(
+      create_mailbox("", std::filesystem::perms(0755)),
+      {{"node-0", "fuse.requests", 19}, {"node-0", "block.client.pings", 7 + kInlinedCheckCount}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildirWithAStoppableClock) {
   start_cluster({.node_count = 1, .clock_mode = "stoppable"});
-  check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
-               {{"node-0", "fuse.requests", 28}, {"node-0", "block.client.pings", 16 + kInlinedCheckCount}});
+  check_counts(
+      create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
+      {{"node-0", "fuse.requests", 28}, {"node-0", "block.client.pings", 16 + kInlinedCheckCount}});
 }
 
 }  // namespace
