@@ -1,6 +1,8 @@
 #include "format/unit_bitmap.h"
 
+#include <array>
 #include <bit>
+#include <boost/iterator/function_output_iterator.hpp>
 
 namespace tandemfs {
 
@@ -28,10 +30,13 @@ uint64_t UnitBitmap::count_blocks() const {
     return bits_.count();
   }
   static_assert(kInodesPerBlock == CHAR_BIT);
-  std::vector<uint64_t> words;
-  append_words(words);
-  const auto block_masks = std::as_bytes(std::span(words));
-  return block_masks.size() - std::ranges::count(block_masks, std::byte{0});
+  uint64_t block_count = 0;
+  boost::to_block_range(bits_, boost::make_function_output_iterator([&](uint64_t word) {
+                          const auto block_masks =
+                              std::bit_cast<std::array<uint8_t, sizeof(word)>>(word);
+                          block_count += block_masks.size() - std::ranges::count(block_masks, 0);
+                        }));
+  return block_count;
 }
 
 std::vector<uint64_t> UnitBitmap::list_difference(const UnitBitmap& other) const {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <memory>
+
 #include "base/check.h"
 #include "base/counter.h"
 #include "base/planted_bug.h"
@@ -180,8 +182,9 @@ void WriteBack::add_to_batch(Batch*& batch, Owner& owner) {
     batch->updates.push_back(std::move(update));
   }
   batch->owners.emplace_back(&owner, last_sequence);
-  owner.ready_updates.clear();
-  owner.ready_updates.shrink_to_fit();
+  // shrink_to_fit would also give up the inline storage.
+  std::destroy_at(&owner.ready_updates);
+  std::construct_at(&owner.ready_updates);
   owner.unlink();
   owner.first_batch_sequence = std::exchange(owner.first_ready_sequence, kNoSequence);
   batch->first_sequence = std::min(batch->first_sequence, owner.first_batch_sequence);
