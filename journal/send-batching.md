@@ -1,5 +1,7 @@
 # Sharing pings and packets between mounts
 
+> [Yields](wakeups.md#decisions) have since replaced the timed hold.
+
 ## Problem
 
 With `stoppable` and 8 busy mounts, a delivery sent 15.8 pings, although concurrent calls were meant to share them. The block server's handler was already inline, and half of its samples were in the kernel,

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/sysinfo.h>
 
 #include <array>
 #include <charconv>
@@ -30,26 +29,14 @@ int read_runnable_count(int load_file) {
 CpuLoad::CpuLoad() : load_file_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {}
 
 bool CpuLoad::has_spare_cpus(Instant now) {
-  update_sample(now);
-  return has_spare_cpus_;
-}
-
-double CpuLoad::get_threads_per_cpu(Instant now) {
-  update_sample(now);
-  return threads_per_cpu_;
-}
-
-void CpuLoad::update_sample(Instant now) {
-  if (now < next_sample_time_) {
-    return;
+  if (now >= next_sample_time_) {
+    next_sample_time_ = now + kSampleInterval;
+    cpu_set_t cpus;
+    const int max_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) / 2 : 0;
+    const int runnable_count = max_count > 0 ? read_runnable_count(load_file_.get()) : 0;
+    has_spare_cpus_ = runnable_count > 0 && runnable_count <= max_count;
   }
-  next_sample_time_ = now + kSampleInterval;
-  cpu_set_t cpus;
-  const int max_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) / 2 : 0;
-  const int runnable_count = read_runnable_count(load_file_.get());
-  has_spare_cpus_ = runnable_count > 0 && runnable_count <= max_count;
-  static const int machine_cpu_count = get_nprocs();
-  threads_per_cpu_ = double(runnable_count) / machine_cpu_count;
+  return has_spare_cpus_;
 }
 
 }  // namespace tandemfs

@@ -12,15 +12,10 @@ class CpuLoad {
 
   // Whether they recently needed at most half of the CPUs that this process may use.
   bool has_spare_cpus(Instant now);
-  // Returns 0 if the count is unknown.
-  double get_threads_per_cpu(Instant now);
 
  private:
-  void update_sample(Instant now);
-
   FileDescriptor load_file_;
   Instant next_sample_time_ = Instant::min();
-  double threads_per_cpu_ = 0;
   bool has_spare_cpus_ = false;
 };
 

@@ -186,11 +186,9 @@ struct EventLoop::State {
   DeadlineTimer timer{poller};
   PostQueue post_queue{poller};
   Duration polling_duration{};
-  bool polling_needs_spare_cpus = false;
-  std::optional<CpuLoad> cpu_load;  // Set if polling or batching needs it.
+  std::optional<CpuLoad> cpu_load;  // Set if polling needs spare CPUs.
   std::function<size_t()> count_waiting_clients;
   SendBatcher send_batcher;
-  std::optional<Instant> hold_start_time;
   std::array<uint64_t, 128> random_values{};
   size_t unused_random_count = 0;
   std::optional<TerminationSignals> termination_signals;
@@ -209,37 +207,39 @@ void EventLoop::run_until_set(const bool& is_finished) {
       state_->poller.flush_outputs();
       return;
     }
-    wait_for_events(flush_unless_held());
+    if (should_yield_before_send()) {
+      std::this_thread::yield();
+      state_->poller.dispatch_events(/*should_block=*/false);
+    } else {
+      state_->poller.flush_outputs();
+      wait_for_events();
+    }
   }
 }
 
-Instant EventLoop::flush_unless_held() {
-  if (state_->count_waiting_clients && state_->poller.has_outputs()) {
-    const size_t waiting_count = state_->count_waiting_clients();
-    const Instant now = get_iteration_time();
-    const std::optional<Instant> deadline = state_->send_batcher.get_hold_deadline(
-        now, waiting_count, state_->cpu_load->get_threads_per_cpu(now));
-    if (deadline && !state_->poller.has_urgent_output()) {
-      state_->hold_start_time = state_->hold_start_time.value_or(now);
-      return *deadline;
-    }
-    if (const std::optional<Instant> start_time = std::exchange(state_->hold_start_time, {})) {
-      hold_latency.record(now - *start_time);
-    }
-    state_->send_batcher.record_send(waiting_count);
+bool EventLoop::should_yield_before_send() {
+  if (!state_->count_waiting_clients) {
+    return false;
   }
-  state_->poller.flush_outputs();
-  return Instant::max();
+  const Instant now = get_iteration_time();
+  if (state_->poller.has_outputs() && !state_->poller.has_urgent_output() &&
+      state_->send_batcher.try_yield(now, state_->count_waiting_clients())) {
+    return true;
+  }
+  if (const std::optional<Duration> duration = state_->send_batcher.end_hold(now)) {
+    hold_latency.record(*duration);
+  }
+  return false;
 }
 
-void EventLoop::wait_for_events(Instant hold_deadline) {
+void EventLoop::wait_for_events() {
   Instant now = get_time();
-  const Instant deadline = std::min(hold_deadline, get_next_deadline().value_or(Instant::max()));
+  const Instant deadline = get_next_deadline().value_or(Instant::max());
   if (has_ready_coroutines() || deadline <= now) {
     state_->poller.dispatch_events(/*should_block=*/false);
     return;
   }
-  const bool may_poll = !state_->polling_needs_spare_cpus || state_->cpu_load->has_spare_cpus(now);
+  const bool may_poll = !state_->cpu_load || state_->cpu_load->has_spare_cpus(now);
   for (const Instant end = now + state_->polling_duration; may_poll && now < end;) {
     if (!state_->post_queue.empty() || state_->poller.dispatch_events(/*should_block=*/false)) {
       return;
@@ -280,13 +280,11 @@ void EventLoop::set_polling_duration(Duration duration) { state_->polling_durati
 
 void EventLoop::set_spare_cpu_polling_duration(Duration duration) {
   set_polling_duration(duration);
-  state_->polling_needs_spare_cpus = true;
   state_->cpu_load.emplace();
 }
 
 void EventLoop::enable_send_batching(std::function<size_t()> count_waiting_clients) {
   state_->count_waiting_clients = std::move(count_waiting_clients);
-  state_->cpu_load.emplace();
 }
 
 Task<Result<std::unique_ptr<Stream>>> EventLoop::connect(Endpoint endpoint) {

@@ -78,9 +78,8 @@ class EventLoop final : public Scheduler, public Network {
   }
 
   void run_until_set(const bool& is_finished);
-  // Returns the end of the hold, or Instant::max() if no output is held.
-  Instant flush_unless_held();
-  void wait_for_events(Instant hold_deadline);
+  bool should_yield_before_send();
+  void wait_for_events();
 
   std::unique_ptr<State> state_;
 };

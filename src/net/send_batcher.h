@@ -2,12 +2,13 @@
 
 // Decides when a loop that serves several local clients sends its output.
 //
-// A client that has just been answered is about to make a request that sends something too. While
-// other threads keep the CPUs busy, waiting for it leaves no CPU time unused and saves packets. So
-// output is held until as many clients wait as at the previous send. The hold's limit grows with
-// the run queues, and is zero while a CPU is idle. See journal/send-batching.md.
+// The loop first yields a few times to the threads that wait for its CPU. Its clients are among
+// them, and their next requests then share the packets. That leaves no CPU time unused, and takes
+// microseconds if no thread waits. See journal/wakeups.md.
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "runtime/scheduler.h"
 
@@ -15,41 +16,46 @@ namespace tandemfs {
 
 class SendBatcher {
  public:
-  static constexpr Duration kHoldPerQueuedThread = std::chrono::milliseconds(2);
+  static constexpr int kMaxYieldCount = 4;
+  // A longer hold has probably given a whole time slice to a thread that only computes.
   static constexpr Duration kMaxHoldDuration = std::chrono::milliseconds(2);
-  // After a hold for a client that has not returned. Clients without a backlog pause between calls.
-  static constexpr Duration kBackoffDuration = 8 * kMaxHoldDuration;
+  // Such a hold is followed by none for this multiple of its duration.
+  static constexpr int kBackoffFactor = 4;
 
-  // Returns until when the output is held, or nullopt if it must be sent now. `waiting_count` is
-  // the number of clients with an unanswered request.
-  std::optional<Instant> get_hold_deadline(Instant now, size_t waiting_count,
-                                           double threads_per_cpu) {
-    if (previous_waiting_count_ < kMinClientCount || waiting_count >= previous_waiting_count_ ||
-        now < backoff_end_) {
-      return std::nullopt;
+  // Returns whether the loop yields and polls instead of sending. `waiting_count` is the number of
+  // clients with an unanswered request.
+  bool try_yield(Instant now, size_t waiting_count) {
+    if (yield_count_ == 0) {
+      hold_start_ = now;
     }
-    if (!hold_deadline_) {
-      const auto limit = duration_cast<Duration>(kHoldPerQueuedThread * (threads_per_cpu - 1));
-      hold_deadline_ = now + std::min(limit, kMaxHoldDuration);
+    if (waiting_count < kMinClientCount || yield_count_ == kMaxYieldCount || now < backoff_end_ ||
+        now - hold_start_ > kMaxHoldDuration) {
+      return false;
     }
-    if (now < *hold_deadline_) {
-      return hold_deadline_;
-    }
-    backoff_end_ = now + kBackoffDuration;
-    return std::nullopt;
+    ++yield_count_;
+    return true;
   }
 
-  void record_send(size_t waiting_count) {
-    previous_waiting_count_ = waiting_count;
-    hold_deadline_.reset();
+  // Precedes each send. Returns the time since the first yield, if there was one.
+  std::optional<Duration> end_hold(Instant now) {
+    if (std::exchange(yield_count_, 0) == 0) {
+      return std::nullopt;
+    }
+    const Duration duration = now - hold_start_;
+    if (duration > kMaxHoldDuration) {
+      backoff_end_ = now + std::min(kBackoffFactor * duration, kMaxBackoffDuration);
+    }
+    return duration;
   }
 
  private:
   // With fewer, a hold delays more than it saves.
   static constexpr size_t kMinClientCount = 3;
+  // For a hold during which the process was stopped.
+  static constexpr Duration kMaxBackoffDuration = std::chrono::seconds(1);
 
-  size_t previous_waiting_count_ = 0;
-  std::optional<Instant> hold_deadline_;
+  int yield_count_ = 0;
+  Instant hold_start_;
   Instant backoff_end_ = Instant::min();
 };
 

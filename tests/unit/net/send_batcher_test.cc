@@ -8,34 +8,38 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Instant kNow{1s};
-constexpr double kOverload = 10;  // Threads for each CPU.
 
-TEST(SendBatcherTest, HoldsUntilAsManyClientsWaitAsAtThePreviousSend) {
+TEST(SendBatcherTest, EachSendFollowsALimitedNumberOfYields) {
   SendBatcher batcher;
-  batcher.record_send(4);
-  EXPECT_EQ(batcher.get_hold_deadline(kNow, 3, kOverload), kNow + SendBatcher::kMaxHoldDuration);
-  EXPECT_EQ(batcher.get_hold_deadline(kNow, 4, kOverload), std::nullopt);
+  for (const Instant start_time : {kNow, kNow + 1s}) {
+    for (int index = 0; index < SendBatcher::kMaxYieldCount; ++index) {
+      EXPECT_TRUE(batcher.try_yield(start_time + index * 100us, 3));
+    }
+    EXPECT_FALSE(batcher.try_yield(start_time + 1ms, 3));
+    EXPECT_EQ(batcher.end_hold(start_time + 1ms), 1ms);
+  }
 }
 
-TEST(SendBatcherTest, HoldEndsAtItsFirstDeadlineIfAClientDoesNotReturn) {
+TEST(SendBatcherTest, LongHoldEndsAndIsFollowedByABackoff) {
   SendBatcher batcher;
-  batcher.record_send(4);
-  const Instant deadline = batcher.get_hold_deadline(kNow, 3, 1.5).value();
-  EXPECT_EQ(deadline, kNow + 1ms);
-  EXPECT_EQ(batcher.get_hold_deadline(deadline - 1us, 3, kOverload), deadline);
-  EXPECT_EQ(batcher.get_hold_deadline(deadline, 3, kOverload), std::nullopt);
-  batcher.record_send(3);
-  const Instant backoff_end = deadline + SendBatcher::kBackoffDuration;
-  EXPECT_EQ(batcher.get_hold_deadline(backoff_end - 1us, 2, kOverload), std::nullopt);
-  EXPECT_TRUE(batcher.get_hold_deadline(backoff_end, 2, kOverload));
+  ASSERT_TRUE(batcher.try_yield(kNow, 3));
+  EXPECT_FALSE(batcher.try_yield(kNow + 3ms, 3));
+  EXPECT_EQ(batcher.end_hold(kNow + 3ms), 3ms);
+  EXPECT_FALSE(batcher.try_yield(kNow + 14ms, 3));
+  EXPECT_TRUE(batcher.try_yield(kNow + 15ms, 3));
 }
 
-TEST(SendBatcherTest, HoldsNothingWithoutQueuedThreadsOrForTwoClients) {
+TEST(SendBatcherTest, BackoffAfterAStoppedProcessIsLimited) {
   SendBatcher batcher;
-  batcher.record_send(8);
-  EXPECT_EQ(batcher.get_hold_deadline(kNow, 1, 1), std::nullopt);
-  batcher.record_send(2);
-  EXPECT_EQ(batcher.get_hold_deadline(kNow, 1, kOverload), std::nullopt);
+  ASSERT_TRUE(batcher.try_yield(kNow, 3));
+  batcher.end_hold(kNow + 60s);
+  EXPECT_TRUE(batcher.try_yield(kNow + 61s, 3));
+}
+
+TEST(SendBatcherTest, HoldsNothingForTwoClients) {
+  SendBatcher batcher;
+  EXPECT_FALSE(batcher.try_yield(kNow, 2));
+  EXPECT_EQ(batcher.end_hold(kNow), std::nullopt);
 }
 
 }  // namespace
