@@ -25,7 +25,7 @@ An interrupt to another CPU is intercepted too, and unbound nearly every request
 So 19 requests and 4 packets take the node 195 µs with no filesystem, and 220 with six procfs reads. A budget of 280 leaves 60 µs for our code, which takes 175.
 Only fewer requests or fewer packets can reach it.
 
-**Our code waits for memory.** It runs about 160,000 instructions, at 1.1 ns each. The 100 hottest of 3,700 sampled addresses have 30% of its samples, and those that we read were loads, some of data that every request uses.
+**Our code probably waits for memory.** It runs about 160,000 instructions, at 1.1 ns each. The 100 hottest of 3,700 sampled addresses have 30% of its samples, mostly in short lookups of hash tables and lists.
 No address has more than 0.5% of the node's time.
 
 | Guess | Test | Result |
