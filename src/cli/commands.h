@@ -26,6 +26,8 @@ void add_watch_command(CLI::App& app, int& exit_code);
 void add_grow_command(CLI::App& app, int& exit_code);
 void add_snapshot_command(CLI::App& app, int& exit_code);
 void add_fsck_command(CLI::App& app, int& exit_code);
+void add_scrub_command(CLI::App& app, int& exit_code);
+void add_usage_command(CLI::App& app, int& exit_code);
 void add_cluster_command(CLI::App& app, int& exit_code);
 
 // Prints the error, if any, and returns the exit code for `status`.

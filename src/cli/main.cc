@@ -58,6 +58,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_grow_command(app, exit_code);
   add_snapshot_command(app, exit_code);
   add_fsck_command(app, exit_code);
+  add_scrub_command(app, exit_code);
+  add_usage_command(app, exit_code);
   add_watch_command(app, exit_code);
   add_import_command(app, exit_code);
   add_bench_command(app, exit_code);

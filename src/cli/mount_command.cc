@@ -70,6 +70,7 @@ Result<int> run_mount_command(const Arguments& arguments) {
       return run_mount(key,
                        {.cluster = settings.cluster,
                         .node_id = arguments.node_id,
+                        .key_file = std::filesystem::absolute(settings.key_file),
                         .optimizations = settings.optimizations,
                         .discard_delay = settings.discard_delay,
                         .buffers_writes = settings.buffers_writes},

@@ -30,6 +30,7 @@ inline constexpr Duration kDefaultDiscardDelay = std::chrono::seconds(10);
 struct MountOptions {
   ClusterConfig cluster;
   uint32_t node_id = 0;
+  std::string key_file;  // An absolute path, for VolumeInspector.
   LockClient::Options locks;
   Journal::Options journal;
   OptimizationOptions optimizations;

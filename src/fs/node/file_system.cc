@@ -31,6 +31,7 @@
 #include "fs/operations/set_attributes.h"
 #include "fs/operations/sync.h"
 #include "fs/operations/unlink.h"
+#include "fs/operations/volume_inspector.h"
 #include "fs/operations/write.h"
 #include "fs/operations/xattr_operations.h"
 #include "runtime/latency_histogram.h"
@@ -372,6 +373,7 @@ class ClusterFileSystem final : public FileSystem {
   WriteBuffers& get_write_buffers() override { return write_buffers_; }
   FileLocks& get_file_locks() override { return file_locks_; }
   MoveWatcher& get_move_watcher() override { return move_watcher_; }
+  VolumeInspector& get_inspector() override { return inspector_; }
 
   std::unique_ptr<PermissionSubscriber> create_permission_subscriber(
       KernelPermissionCache& kernel) override {
@@ -554,6 +556,7 @@ class ClusterFileSystem final : public FileSystem {
   WriteBuffers write_buffers_{supervisor_};
   FileLocks file_locks_{supervisor_};
   MoveWatcher move_watcher_{supervisor_};
+  VolumeInspector inspector_{supervisor_};
 };
 
 }  // namespace

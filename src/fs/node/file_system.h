@@ -30,6 +30,7 @@ class PageCache;
 class PermissionSubscriber;
 class SizeSubscriber;
 class WriteBuffers;
+class VolumeInspector;
 
 inline constexpr uint64_t kMaxSinglePutBytes = 256 * kKibibyte;
 
@@ -157,6 +158,7 @@ class FileSystem {
   virtual WriteBuffers& get_write_buffers() = 0;
   virtual FileLocks& get_file_locks() = 0;
   virtual MoveWatcher& get_move_watcher() = 0;
+  virtual VolumeInspector& get_inspector() = 0;
   // Destroy these three before the filesystem.
   virtual std::unique_ptr<PermissionSubscriber> create_permission_subscriber(
       KernelPermissionCache& kernel) = 0;

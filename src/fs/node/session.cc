@@ -6,6 +6,7 @@
 #include "fs/coherence/permission_subscriber.h"
 #include "fs/coherence/size_subscriber.h"
 #include "fs/data/write_buffers.h"
+#include "fs/operations/volume_inspector.h"
 
 namespace tandemfs {
 namespace {
@@ -13,7 +14,8 @@ namespace {
 Counter handoff_count("fs.dirty_handoffs");
 Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
 
-// Arguments of a broadcast. All other values belong to FileLockHistory and SizeSubscriber.
+// Arguments of a broadcast. All others but kWriteHomeNotice are of FileLockHistory and
+// SizeSubscriber.
 constexpr uint64_t kOpenQuery = UINT64_MAX;
 constexpr uint64_t kShortageNotice = UINT64_MAX - 1;
 constexpr uint64_t kOwnerNotice = UINT64_MAX - 2;
@@ -146,6 +148,9 @@ Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
   }
   if (argument == kShortageNotice) {
     return handle_shortage();
+  }
+  if (argument == kWriteHomeNotice) {
+    return handle_write_home_notice(*this);
   }
   if (get_resource_class(resource) == ResourceClass::kLedger) {
     return node.file_lock_history.handle_query(*this, resource, argument);

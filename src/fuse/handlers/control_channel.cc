@@ -9,6 +9,7 @@
 
 #include "base/counter.h"
 #include "fuse/handlers/batch_handler.h"
+#include "fuse/handlers/inspection_handler.h"
 #include "fuse/protocol/batch_ioctl_protocol.h"
 #include "fuse/protocol/kernel_protocol.h"
 #include "fuse/protocol/watch_ioctl_protocol.h"
@@ -126,6 +127,9 @@ HandlerResult ControlChannel::serve_ioctl(Request& request) {
   if (is_enabled_ && command == kWatchIoctlCommand &&
       (request.get_argument<fuse_ioctl_in>().flags & FUSE_IOCTL_DIR) != 0) {
     return watches_.read_events(request);
+  }
+  if (is_inspection_command(command)) {
+    return serve_inspection(context_, request);
   }
   return Status(make_error(ENOTTY));
 }
