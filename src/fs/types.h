@@ -168,6 +168,13 @@ struct ListedEntry {
 };
 
 struct VolumeStatistics {
+  // The last of the free space, which only root may use.
+  uint64_t get_reserve_bytes() const { return std::min(total_bytes / 20, 16 * kGibibyte); }
+  uint64_t get_unreserved_bytes() const {
+    return free_bytes - std::min(free_bytes, get_reserve_bytes());
+  }
+  bool is_nearly_full() const { return free_bytes < total_bytes / 10; }
+
   uint64_t total_bytes = 0;
   uint64_t free_bytes = 0;
   uint64_t used_inode_count = 0;

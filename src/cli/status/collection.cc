@@ -240,6 +240,11 @@ Task<Status> inspect_volume(Network& network, const ClusterConfig& config, Json&
                      {"free_bytes", space.free_bytes},
                      {"used_inodes", space.used_inode_count},
                      {"node_slots", superblock.slot_count}};
+  report["space"].update(
+      {{"reserve_bytes", space.get_reserve_bytes()}, {"is_nearly_full", space.is_nearly_full()}});
+  if (space.is_nearly_full()) {
+    report["hints"].push_back(describe_nearly_full_volume(space));
+  }
   const auto history = CO_TRY(co_await read_recovery_history(*device, superblock.volume_id));
   report["recoveries"] = Json::array();
   for (const RecoveryEntry& entry : history) {

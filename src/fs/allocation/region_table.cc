@@ -1,5 +1,7 @@
 #include "fs/allocation/region_table.h"
 
+#include <fmt/format.h>
+
 #include "fs/buffer/block_io.h"
 #include "fs/transaction/transaction.h"
 
@@ -88,6 +90,13 @@ Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,
                                                       const Superblock& superblock) {
   return sum_region_table(
       {superblock, superblock.chunk_count, std::bind_front(&BlockDevice::read, &device)});
+}
+
+std::string describe_nearly_full_volume(const VolumeStatistics& space) {
+  return fmt::format(
+      "the volume is nearly full: {} MiB are free, and the last {} MiB are for root; see tandemfs "
+      "usage and tandemfs grow",
+      space.free_bytes / kMebibyte, space.get_reserve_bytes() / kMebibyte);
 }
 
 }  // namespace tandemfs

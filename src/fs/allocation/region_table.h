@@ -27,4 +27,6 @@ Task<Result<VolumeStatistics>> sum_regions(TransactionContext& session,
 Task<Result<VolumeStatistics>> read_volume_statistics(BlockDevice& device,
                                                       const Superblock& superblock);
 
+std::string describe_nearly_full_volume(const VolumeStatistics& space);
+
 }  // namespace tandemfs

@@ -63,6 +63,7 @@ SpaceManager::SpaceManager(OperationContext& session, LockGuard space_guard)
       std::bind_front(&LedgerService::release_space_for_shortage, &service_);
   scope_.spawn(manage_reservation(std::move(space_guard)));
   scope_.spawn(prefetch_inode_locks());
+  scope_.spawn(monitor_.follow_nearly_full_volume());
 }
 
 void SpaceManager::reset_targets() {
@@ -149,6 +150,7 @@ Task<bool> SpaceManager::serve_exclusively(Instant request_time) {
   shortage_count.add();
   const LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kExclusive);
   const bool is_all_space_released = co_await release_space_of_all_ledgers();
+  monitor_.expire_estimate();
   while (!ledger_.claim_requests.empty() &&
          ledger_.claim_requests.front().start_time <= request_time) {
     if (!co_await serve_first_request(is_all_space_released)) {
@@ -161,21 +163,24 @@ Task<bool> SpaceManager::serve_exclusively(Instant request_time) {
 Task<bool> SpaceManager::serve_first_request(bool is_all_space_released) {
   const ChunkKind kind = ledger_.claim_requests.front().kind;
   const uint64_t unit_count = ledger_.claim_requests.front().unit_count;
+  const bool may_use_reserve = ledger_.claim_requests.front().may_use_reserve;
   if (!is_all_space_released) {
     kinds_[kind].target_unit_count =
         std::max(kinds_[kind].target_unit_count, kMinTargetUnitCounts[kind]);
   }
-  const Result<bool> is_filled = co_await fill_reservation(kind, unit_count);
+  const Result<bool> is_filled = co_await fill_reservation(kind, unit_count, may_use_reserve);
   if (is_filled && !*is_filled && !is_all_space_released) {
     co_return false;
   }
   // The request may have been cancelled meanwhile.
-  if (ledger_.claim_requests.empty() || ledger_.claim_requests.front().kind != kind) {
+  if (ledger_.claim_requests.empty() || ledger_.claim_requests.front().kind != kind ||
+      ledger_.claim_requests.front().may_use_reserve != may_use_reserve) {
     co_return true;
   }
   ClaimRequest& request = ledger_.claim_requests.front();
   const bool is_exhausted = !is_filled || !*is_filled;
-  if (is_exhausted ? ledger_.get_available_unit_count(kind) > 0
+  if (is_exhausted ? ledger_.get_available_unit_count(kind) > 0 &&
+                         (may_use_reserve || !ledger_.has_reserve_units)
                    : ledger_.can_serve_request(request)) {
     ledger_.claim_units(kind, request.unit_count, *request.claims);
   } else if (!is_filled) {
@@ -212,11 +217,27 @@ Task<> SpaceManager::make_room_in_reservation(ChunkKind kind) {
   }
 }
 
-Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_count) {
+Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_count,
+                                                  bool may_use_reserve) {
+  if (ledger_.has_reserve_units && !may_use_reserve) {
+    if (co_await monitor_.estimate_unreserved_bytes() == 0) {
+      co_return false;
+    }
+    ledger_.has_reserve_units = false;
+  }
   KindState& state = kinds_[kind];
   std::set<uint64_t> failed_regions;
   while (ledger_.get_available_unit_count(kind) < unit_count &&
          ledger_.get_run_capacity(kind) > 0) {
+    const uint64_t unreserved_count =
+        co_await monitor_.estimate_unreserved_bytes() / get_unit_bytes(kind);
+    const uint64_t available_count = ledger_.get_available_unit_count(kind);
+    if (available_count >= unit_count) {
+      break;
+    }
+    if (unreserved_count == 0 && !may_use_reserve) {
+      co_return false;
+    }
     const Instant now = get_time();
     if (now - std::exchange(state.refill_time, now) < kFrequentRefillInterval) {
       state.target_unit_count = std::min(2 * state.target_unit_count, kMaxTargetUnitCounts[kind]);
@@ -226,11 +247,18 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
     if (now - state.search_time > interval_count * kSearchInterval) {
       state.candidate.choice = ChunkChoice::kContiguous;
     }
-    const uint64_t missing_count =
-        std::max(unit_count, state.target_unit_count) - ledger_.get_available_unit_count(kind);
+    uint64_t missing_count = std::max(unit_count, state.target_unit_count) - available_count;
+    if (!may_use_reserve) {
+      // Other nodes have the same estimate.
+      const uint64_t share = unreserved_count / session_.superblock.slot_count;
+      missing_count = std::min(
+          {missing_count, unreserved_count, std::max(share, unit_count - available_count)});
+    }
+    ledger_.has_reserve_units |= missing_count > unreserved_count;
     const Result<bool> has_reserved =
         co_await reserve_units(session_, state.candidate, kind, missing_count);
     if (has_reserved && *has_reserved) {
+      monitor_.record_taken_bytes(missing_count * get_unit_bytes(kind));
       continue;
     }
     // ENOSPC is that of the filesystem under the image, which no other region avoids.
@@ -275,7 +303,8 @@ Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
     co_return Instant::max();
   }
   if (2 * available_count < state.target_unit_count && now >= state.next_attempt_time) {
-    const auto is_filled = co_await fill_reservation(kind, state.target_unit_count / 2 + 1);
+    const auto is_filled = co_await fill_reservation(kind, state.target_unit_count / 2 + 1,
+                                                     /*may_use_reserve=*/ledger_.has_reserve_units);
     if (!is_filled || !*is_filled) {
       state.next_attempt_time = now + kFrequentRefillInterval;
     }

@@ -10,6 +10,7 @@
 // lock before it opens its journal, so a closed journal shows a member that it does not cover yet.
 
 #include "fs/allocation/regions.h"
+#include "fs/allocation/space_monitor.h"
 #include "fs/operations/context.h"
 #include "fs/operations/ledger_adopter.h"
 
@@ -48,8 +49,8 @@ class SpaceManager {
   // Requires the space lock in kExclusive. Returns whether all unused space is in the bitmaps.
   Task<bool> release_space_of_all_ledgers();
   // Refills until `unit_count` units are available or the reservation can take no more. Returns
-  // false if the bitmaps ran out.
-  Task<Result<bool>> fill_reservation(ChunkKind kind, uint64_t unit_count);
+  // false if the bitmaps ran out, or have only the reserve for root and that may not be used.
+  Task<Result<bool>> fill_reservation(ChunkKind kind, uint64_t unit_count, bool may_use_reserve);
   // Returns false if the bitmaps cannot meet the request, unless `is_all_space_released`.
   Task<bool> serve_first_request(bool is_all_space_released);
   // Claims have filled the reservation page, or the share of `kind` in it.
@@ -64,6 +65,7 @@ class SpaceManager {
   Ledger& ledger_;
   LedgerService service_;
   LedgerAdopter adopter_;
+  SpaceMonitor monitor_{session_};
   PerKind<KindState> kinds_;
   TaskScope scope_;
 };

@@ -60,6 +60,7 @@ struct ClaimRequest : ListHook {
   uint64_t unit_count = 0;
   std::vector<Claim>* claims = nullptr;  // Receives at most unit_count units.
   Instant start_time;
+  bool may_use_reserve = true;
   Status status;
   Event completed;
 };
@@ -128,6 +129,8 @@ class Ledger {
   OrphanTable orphans;
   std::function<void(size_t page_index, Orphan)> on_orphan_added;
   IntrusiveList<ClaimRequest> claim_requests;
+  // The available units may be of the reserve for root, so other users must make a request.
+  bool has_reserve_units = false;
   // When each kind was last claimed.
   PerKind<Instant> claim_times;
   // The runs that the last drain failed to return; 0 during a drain.

@@ -174,7 +174,7 @@ class Transaction : public TransactionAnnotations {
   // smaller, positive count if the volume is nearly full or extremely fragmented.
   Result<uint64_t> claim_units(ChunkKind kind, uint64_t unit_count);
   bool can_claim_unit(ChunkKind kind) const {
-    return count_unused_units(kind) + ledger_->get_available_unit_count(kind) > 0;
+    return count_unused_units(kind) + count_claimable_units(kind) > 0;
   }
   // Takes consecutive claimed units, at most `max_unit_count`.
   Run allocate_run(ChunkKind kind, uint64_t max_unit_count);
@@ -276,6 +276,12 @@ class Transaction : public TransactionAnnotations {
   void depend_on_pages(ResourceId resource_id, const LockCache& cache);
   void cache_image(ResourceId resource_id, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
+  bool may_use_reserve() const { return reported_caller_ == nullptr || reported_caller_->uid == 0; }
+  uint64_t count_claimable_units(ChunkKind kind) const {
+    return ledger_->has_reserve_units && !may_use_reserve()
+               ? 0
+               : ledger_->get_available_unit_count(kind);
+  }
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
   bool check_ledger_capacity();
 

@@ -96,7 +96,7 @@ Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
     return unit_count;
   }
   const uint64_t missing_count = unit_count - unused_count;
-  if (ledger_->get_available_unit_count(kind) >= missing_count) {
+  if (count_claimable_units(kind) >= missing_count) {
     ledger_->claim_units(kind, missing_count, claims_);
     return unit_count;
   }
@@ -110,8 +110,11 @@ Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
 Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
   claim_wait_count.add();
   const uint64_t expected_count = count_unused_units(kind) + unit_count;
-  ClaimRequest request{
-      .kind = kind, .unit_count = unit_count, .claims = &claims_, .start_time = get_time()};
+  ClaimRequest request{.kind = kind,
+                       .unit_count = unit_count,
+                       .claims = &claims_,
+                       .start_time = get_time(),
+                       .may_use_reserve = may_use_reserve()};
   ledger_->claim_requests.push_back(request);
   ledger_->reservation_changed.notify_all();
   co_await request.completed.wait();

@@ -59,7 +59,7 @@ fuse_attr convert_to_fuse_attributes(const Attributes& attributes) {
 fuse_kstatfs convert_to_fuse_statistics(const VolumeStatistics& statistics) {
   return {.blocks = statistics.total_bytes / kBlockBytes,
           .bfree = statistics.free_bytes / kBlockBytes,
-          .bavail = statistics.free_bytes / kBlockBytes,
+          .bavail = statistics.get_unreserved_bytes() / kBlockBytes,
           .files = statistics.used_inode_count + statistics.free_inode_count,
           .ffree = statistics.free_inode_count,
           .bsize = kBlockBytes,
