@@ -3,3 +3,5 @@ find_package(spdlog REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 add_layer(base Boost::headers spdlog::spdlog PkgConfig::xxhash Threads::Threads)
 target_include_directories(tandemfs_base PUBLIC ${PROJECT_SOURCE_DIR}/src)
+set_source_files_properties(versions.cc PROPERTIES COMPILE_DEFINITIONS
+                                                   TANDEMFS_VERSION="${PROJECT_VERSION}")

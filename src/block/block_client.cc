@@ -61,6 +61,7 @@ class NbdClient final : public BlockClient {
   const Endpoint& get_endpoint() const override { return endpoint_; }
   uint64_t get_size() const override { return export_.size; }
   uint64_t get_boot_id() const override { return export_.boot_id; }
+  std::string get_server_version() const override { return export_.program_version.to_string(); }
 
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
     return execute(nbd::kRead, 0, offset, length);

@@ -42,6 +42,7 @@ class BlockClient : public BlockDevice {
       Network& network, std::vector<Endpoint> endpoints, Duration timeout);
 
   virtual const Endpoint& get_endpoint() const = 0;
+  virtual std::string get_server_version() const = 0;
 
   // Identifies this run of the block server. A later run has a greater value.
   virtual uint64_t get_boot_id() const = 0;

@@ -96,6 +96,7 @@ class ServerHandshake {
       send_reply(kReplyAck);
     } else if (option_ == kOptionIdentify && payload.empty()) {
       send_reply(kReplyIdentity, get_struct_bytes(Identity{.boot_id = export_.boot_id}));
+      send_reply(kReplyIdentity, get_struct_bytes(get_program_version()));
       send_reply(kReplyAck);
     } else if (option_ == kOptionStructuredReply && payload.empty()) {
       features_.has_structured_replies = true;
@@ -226,17 +227,28 @@ Task<Result<Export>> negotiate_as_client(Stream& stream) {
   CO_TRY(co_await stream.start_tls());
 
   auto replies = CO_TRY(co_await request_option(stream, kOptionIdentify, {}));
-  const auto identity = replies.empty() ? std::nullopt : decode_struct<Identity>(replies[0]);
-  if (!identity || identity->version != kExtensionVersion) {
-    co_return make_foreign_peer_error(
-        stream, fmt::format("its extension version is not {}", kExtensionVersion));
+  replies.resize(2);
+  // The version is the first field in every version.
+  if (const auto version = ByteReader(replies[0]).read_struct<Big32>();
+      version && *version != Identity().version) {
+    co_return make_error(
+        EPROTONOSUPPORT,
+        fmt::format("{} uses block protocol version {}, expected {}; upgrade the older side",
+                    stream.get_peer_name(), version->value(), Identity().version.value()));
   }
+  const auto identity = decode_struct<Identity>(replies[0]);
+  if (!identity) {
+    co_return make_foreign_peer_error(stream, "no identity");
+  }
+  const auto program_version = decode_struct<ProgramVersion>(replies[1]).value_or(ProgramVersion());
 
   constexpr std::array<uint8_t, 6> kEmptyNameAndNoInfoRequests{};
   replies = CO_TRY(co_await request_option(stream, kOptionGo, kEmptyNameAndNoInfoRequests));
   for (const Bytes& reply : replies) {
     if (const auto info = decode_struct<ExportInfo>(reply); info && info->type == kInfoExport) {
-      co_return Export{.size = info->description.size, .boot_id = identity->boot_id};
+      co_return Export{.size = info->description.size,
+                       .boot_id = identity->boot_id,
+                       .program_version = program_version};
     }
   }
   co_return make_foreign_peer_error(stream, "no export size");

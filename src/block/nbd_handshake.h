@@ -9,6 +9,7 @@ namespace tandemfs::nbd {
 struct Export {
   uint64_t size = 0;
   uint64_t boot_id = 0;
+  ProgramVersion program_version;  // Only the client gets it.
 };
 
 // Returns when the transmission phase begins, or nullopt if the client ended the handshake
@@ -16,7 +17,8 @@ struct Export {
 Task<Result<std::optional<ClientFeatures>>> negotiate_as_server(Stream& stream,
                                                                 Export served_export);
 
-// Fails with EACCES for a wrong key and EPROTO if the peer is not a tandemfs block server.
+// Fails with EACCES for a wrong key, EPROTONOSUPPORT for another extension version, and EPROTO if
+// the peer is not a tandemfs block server.
 Task<Result<Export>> negotiate_as_client(Stream& stream);
 
 }  // namespace tandemfs::nbd

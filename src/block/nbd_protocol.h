@@ -4,6 +4,7 @@
 
 #include <boost/endian/arithmetic.hpp>
 
+#include "base/versions.h"
 #include "block/block_device.h"
 #include "net/network.h"
 
@@ -19,7 +20,6 @@ inline constexpr uint64_t kOptionReplyMagic = 0x0003e889045565a9;
 inline constexpr uint32_t kRequestMagic = 0x25609513;
 inline constexpr uint32_t kReplyMagic = 0x67446698;
 inline constexpr uint32_t kStructuredReplyMagic = 0x668e33ef;
-inline constexpr uint32_t kExtensionVersion = 3;
 
 inline constexpr uint32_t kMaxOptionBytes = 8 * kKibibyte;  // An export name has at most 4 KiB.
 // The server stops reading a connection at these limits. BlockClient stays within them, so that
@@ -137,7 +137,7 @@ struct BlockSizeInfo {
 };
 
 struct Identity {
-  Big32 version = kExtensionVersion;
+  Big32 version = get_versions().block_extension;
   Big64 boot_id = 0;
 };
 

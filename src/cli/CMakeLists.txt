@@ -8,7 +8,6 @@ add_layer(cli tandemfs_fuse tandemfs_fsck tandemfs_bench tandemfs_import
           PkgConfig::systemd PkgConfig::prometheus)
 
 add_executable(tandemfs main.cc)
-target_compile_definitions(tandemfs PRIVATE TANDEMFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tandemfs PRIVATE tandemfs_cli)
 link_allocator(tandemfs)
 add_dependencies(tandemfs libtandemfs)

@@ -21,6 +21,7 @@ void add_reserve_command(CLI::App& app, int& exit_code);
 void add_restore_command(CLI::App& app, int& exit_code);
 void add_lock_server_command(CLI::App& app, int& exit_code);
 void add_mount_command(CLI::App& app, int& exit_code);
+void add_reload_command(CLI::App& app, int& exit_code);
 void add_status_command(CLI::App& app, int& exit_code);
 void add_watch_command(CLI::App& app, int& exit_code);
 void add_grow_command(CLI::App& app, int& exit_code);

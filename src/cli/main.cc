@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/file_descriptor.h"
+#include "base/versions.h"
 #include "bench/command.h"
 #include "cli/commands.h"
 #include "cli/huge_page_heap.h"
@@ -43,7 +44,7 @@ int run_command_line(int argument_count, char** arguments) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ [%l] %v", spdlog::pattern_time_type::utc);
 
   CLI::App app("A shared-disk cluster filesystem", "tandemfs");
-  app.set_version_flag("--version", "tandemfs " TANDEMFS_VERSION);
+  app.set_version_flag("--version", "tandemfs " + get_program_version().to_string());
   app.require_subcommand(0, 1);
   int exit_code = 0;
   add_keygen_command(app, exit_code);
@@ -54,6 +55,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_restore_command(app, exit_code);
   add_lock_server_command(app, exit_code);
   add_mount_command(app, exit_code);
+  add_reload_command(app, exit_code);
   add_status_command(app, exit_code);
   add_grow_command(app, exit_code);
   add_snapshot_command(app, exit_code);

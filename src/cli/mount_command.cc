@@ -51,11 +51,11 @@ Result<Configuration> load_configuration(const Arguments& arguments) {
   return Configuration{settings, fuse_options, TRY(load_cluster_key(settings))};
 }
 
-// After an exit, systemd could close the devices of the mounts that this process is to adopt.
-Result<Configuration> wait_for_configuration(const Arguments& arguments) {
+// An exit could close the devices of the mounts that this process is to adopt.
+Result<Configuration> wait_for_configuration(const Arguments& arguments, bool adopts_mounts) {
   while (true) {
     Result<Configuration> configuration = load_configuration(arguments);
-    if (configuration || !has_stored_files()) {
+    if (configuration || !adopts_mounts) {
       return configuration;
     }
     spdlog::error("{}; calls wait until this is corrected", configuration.error().to_string());
@@ -64,7 +64,9 @@ Result<Configuration> wait_for_configuration(const Arguments& arguments) {
 }
 
 Result<int> run_mount_command(const Arguments& arguments) {
-  const auto [settings, fuse_options, key] = TRY(wait_for_configuration(arguments));
+  std::optional<ReceivedHandover> handover = take_handover();
+  const auto [settings, fuse_options, key] = TRY(wait_for_configuration(
+      arguments, handover ? handover->kind != Handover::Kind::kTrial : has_stored_files()));
   const auto run_node = [&](SupervisorLink& link) {
     return report_status(run_as_daemon(settings, MetricsPortOffset::kNode, arguments.node_id, [&] {
       return run_mount(key,
@@ -80,7 +82,9 @@ Result<int> run_mount_command(const Arguments& arguments) {
   return run_supervisor({.mount_points = fuse_options.mount_points,
                          .pid_path = arguments.pid_path,
                          .on_mounted = notify_readiness,
-                         .run_node = run_node});
+                         .run_node = run_node,
+                         .is_reloadable = true},
+                        std::move(handover));
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ struct StatusHeader {
   uint64_t refusing_node = 0;  // kMaxNodeCount for none.
   uint64_t is_image_refused = 0;
   FixedText<512> mark_problem;  // Empty for none.
+  ProgramVersion program_version = get_program_version();
 };
 
 Gauge shard_gauge("lock.server.shards");
@@ -47,7 +48,8 @@ Result<LockServerStatus> decode_status(const Frame& frame) {
                           .view = view,
                           .counts = header->counts,
                           .responsive_node_count = header->responsive_node_count,
-                          .has_coordinator_lease = header->has_coordinator_lease != 0};
+                          .has_coordinator_lease = header->has_coordinator_lease != 0,
+                          .program_version = header->program_version};
   if (header->refusing_node < kMaxNodeCount) {
     status.refusing_node = header->refusing_node;
   }

@@ -44,6 +44,7 @@ struct LockServerStatus {
   bool has_coordinator_lease = false;
   std::optional<uint32_t> refusing_node;  // See MembershipServer::find_refusing_node.
   std::optional<MarkProblem> mark_problem;
+  ProgramVersion program_version;  // Only the client gets it.
 };
 
 // Fails if `status`, the reply from config.lock_servers[index], has another id than `index`.

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/fixed_text.h"
+#include "base/versions.h"
 #include "membership/clock_mode.h"
 
 namespace tandemfs {
@@ -26,6 +26,7 @@ struct MemberReport {
   KnownGeometry geometry;
   ClockReport clock;
   FixedText<64> address;
+  ProgramVersion program_version;
 };
 
 }  // namespace tandemfs

@@ -102,7 +102,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
            .remaining_lease_ns = lease ? lease->count() : -1,
            .geometry = peer.heartbeat.geometry,
            .clock = peer.heartbeat.clock,
-           .address = FixedText<64>(peer.stream->get_peer_name())});
+           .address = FixedText<64>(peer.stream->get_peer_name()),
+           .program_version = peer.heartbeat.program_version});
     }
     return reports;
   }

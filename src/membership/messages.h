@@ -103,6 +103,7 @@ struct Heartbeat {
   MachineIdentity machine;          // Of a node.
   Registration last_admission;      // Of a node: zeros before the first of this process.
   FixedText<160> abandonment_reason;
+  ProgramVersion program_version = get_program_version();
 
   bool is_from_node() const { return state != PeerState::kLockServer; }
 

@@ -43,6 +43,7 @@ void ServerLink::send_replay_result(const ReplayResult& result) {
 
 Task<> ServerLink::maintain_connection() {
   const Endpoint endpoint = config_.lock_servers[server_id_];
+  Instant version_log_time = get_time();
   while (true) {
     const Instant next_attempt_time = get_time() + timing_.retry_interval;
     auto connected = co_await run_with_timeout(
@@ -59,6 +60,10 @@ Task<> ServerLink::maintain_connection() {
                     endpoint.to_string(), error.to_string());
     } else if (connected) {
       owner_.handle_connect_error(connected->error());
+      if (connected->error().code == EPROTONOSUPPORT && get_time() >= version_log_time) {
+        spdlog::warn("waiting for lock server {}: {}", server_id_, connected->error().to_string());
+        version_log_time = get_time() + 5 * timing_.lease;
+      }
     }
     co_await sleep_until(next_attempt_time);
   }

@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/versions.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
 namespace {
 
 constexpr uint32_t kHelloMagic = 0x53464454;  // "TDFS"
-constexpr uint16_t kProtocolVersion = 9;
 constexpr std::chrono::seconds kHandshakeTimeout(10);
 
 struct FrameHeader {
@@ -21,7 +21,7 @@ struct FrameHeader {
 // The first message in each direction. Its layout is the same in every protocol version.
 struct Hello {
   uint32_t magic = kHelloMagic;
-  uint16_t version = kProtocolVersion;
+  uint16_t version = static_cast<uint16_t>(get_versions().lock_protocol);
   Service service = Service::kMembership;
 };
 
@@ -34,9 +34,11 @@ Status validate_hello(const Hello& hello, const Stream& stream) {
   if (hello.magic != kHelloMagic || hello.service > Service::kStatus) {
     return make_error(EPROTO, fmt::format("{} sent an invalid hello", stream.get_peer_name()));
   }
-  if (hello.version != kProtocolVersion) {
-    return make_error(EPROTO, fmt::format("{} uses protocol version {}, expected {}",
-                                          stream.get_peer_name(), hello.version, kProtocolVersion));
+  if (hello.version != Hello().version) {
+    return make_error(
+        EPROTONOSUPPORT,
+        fmt::format("{} uses protocol version {}, expected {}; upgrade the older side",
+                    stream.get_peer_name(), hello.version, Hello().version));
   }
   return {};
 }

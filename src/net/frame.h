@@ -38,7 +38,8 @@ inline FrameAwaiter receive_frame(Stream& stream) {
 enum class Service : uint16_t { kMembership, kLock, kStatus };
 
 // Connects, authenticates and selects `service`. Has no timeout. Fails with EACCES for a wrong
-// key, and with EPROTO if the peer has another protocol version or is not a lock server.
+// key, with EPROTONOSUPPORT for another protocol version, and with EPROTO if the peer is not a lock
+// server.
 Task<Result<std::unique_ptr<Stream>>> connect_to_service(Network& network, Endpoint endpoint,
                                                          Service service);
 

@@ -6,6 +6,7 @@
 #include <boost/scope_exit.hpp>
 
 #include "cluster/directory_streams.h"
+#include "cluster/next_build.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -194,13 +195,20 @@ TEST_F(SupervisorDeathTest, AbortedConnectionIsMountedAgain) {
 }
 
 // The wrapper runs the program `copy` instead once that exists.
-TEST_F(SupervisorDeathTest, AnotherBuildReplacesTheMounts) {
+TEST_F(SupervisorDeathTest, AnotherBuildResumesTheMountsOnlyIfItKnowsTheirState) {
   const Path copy = get_directory() / "copy";
   Subprocess& manager = start_service(
       {"sh", "-c", R"([ -e "$0" ] || exec "$@"; shift; exec "$0" "$@")", copy.string()});
-  run_checked_command({"cp", make_tandemfs_command({}).front(), copy});
+  {
+    const FileDescriptor file = open_file(second_mount / "file", O_RDONLY);
+    run_checked_command(make_tandemfs_command({"reload", std::to_string(get_supervisor_id())}));
+    install_file(copy, make_next_build());
+    kill_supervisor();
+    EXPECT_EQ(read_contents(file), "data");
+  }
+  install_file(copy, make_next_build([](Versions& versions) { ++versions.restart_state; }));
   kill_supervisor();
-  ASSERT_TRUE(wait_for_log("node-1", "belongs to another build"));
+  ASSERT_TRUE(wait_for_log("node-1", "the layout of another build"));
   ASSERT_TRUE(wait_until([&] { return try_open(second_mount / "file", O_RDONLY) == 0; }));
   expect_both_mounts_to_work();
   expect_clean_stop(manager);

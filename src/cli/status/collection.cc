@@ -51,6 +51,7 @@ Json describe_lock_server(size_t id, const Endpoint& endpoint, const Reply& repl
   }
   const LockCounts& counts = reply->counts;
   server.update({{"state", view.lock_server_instances[id] == reply->instance ? "live" : "joining"},
+                 {"version", reply->program_version.to_string()},
                  {"connected_nodes", counts.connected_node_count},
                  {"shards", counts.shard_count},
                  {"rebuilding_shards", counts.rebuilding_shard_count},
@@ -90,6 +91,7 @@ Json describe_nodes(const std::vector<Reply>& replies, const View& view) {
     if (const auto found = members.find(id); found != members.end()) {
       const MemberReport& member = found->second;
       node["address"] = member.address.to_string();
+      node["version"] = member.program_version.to_string();
       node["heartbeat_age_ms"] = to_milliseconds(Duration(member.heartbeat_age_ns));
       const ClockReport& clock = member.clock;
       const bool is_granted =
@@ -234,6 +236,7 @@ Task<Status> inspect_volume(Network& network, const ClusterConfig& config, Json&
   const auto device = CO_TRY(
       co_await BlockClient::connect_to_owner(network, config.list_block_servers(), kQueryTimeout));
   report["block_server"] = device->get_endpoint().to_string();
+  report["block_server_version"] = device->get_server_version();
   const Superblock superblock = CO_TRY(co_await read_superblock(*device));
   const VolumeStatistics space = CO_TRY(co_await read_volume_statistics(*device, superblock));
   report["space"] = {{"total_bytes", space.total_bytes},

@@ -79,14 +79,15 @@ void print_status_report(const StatusReport& report) {
   if (report.contains("volume_error")) {
     fmt::print("cannot read the volume: {}\n", format_cell(report, "volume_error"));
   }
-  print_table(
-      "nodes", report["nodes"],
-      {"id", "state", "generation", "address", "heartbeat_age_ms", "lease_ms", "clock_mode"});
+  print_table("nodes", report["nodes"],
+              {"id", "state", "generation", "address", "heartbeat_age_ms", "lease_ms", "clock_mode",
+               "version"});
   for (const Json& hint : report["hints"]) {
     fmt::print("  {}\n", hint.get<std::string>());
   }
-  print_table("lock servers", report["lock_servers"],
-              {"id", "address", "state", "shards", "locks", "waiters", "grants", "revocations"});
+  print_table(
+      "lock servers", report["lock_servers"],
+      {"id", "address", "state", "shards", "locks", "waiters", "grants", "revocations", "version"});
   for (const Json& server : report["lock_servers"]) {
     if (server.contains("error")) {
       fmt::print("  {}\n", format_cell(server, "error"));

@@ -108,6 +108,9 @@ class ClusterFileSystem final : public FileSystem {
     co_await write_buffers_.finish_all_files();
     co_await supervisor_.stop();
   }
+  Task<> suspend_membership() override { return supervisor_.suspend_membership(); }
+  void resume_membership() override { supervisor_.resume_membership(); }
+  bool has_file_locks() const override { return supervisor_.has_file_locks(); }
 
   InodeId get_root() const override {
     return {node_.superblock.root_inode_address / kSectorBytes,

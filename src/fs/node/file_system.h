@@ -53,6 +53,14 @@ class FileSystem {
   // operation is in progress. Drops all references.
   virtual Task<> unmount() = 0;
 
+  // Gives up the admission, and waits up to a lease for the replay of the journal. Operations then
+  // stall, and the exit of the process delays no other node.
+  virtual Task<> suspend_membership() = 0;
+  // Rejoins as after a fence.
+  virtual void resume_membership() = 0;
+  // Whether a caller has a file lock.
+  virtual bool has_file_locks() const = 0;
+
   virtual InodeId get_root() const = 0;
   // Whether a confirmation would now need no ping.
   virtual bool is_lease_trusted() const = 0;

@@ -100,6 +100,40 @@ Task<> SessionSupervisor::stop() {
   permanent_error_ = Error{ESHUTDOWN};
 }
 
+Task<> SessionSupervisor::suspend_membership() {
+  is_suspended_ = true;
+  suspension_changed_.notify_all();
+  if (!has_admission_) {
+    co_return;
+  }
+  while (has_admission_) {
+    co_await suspension_changed_.wait();
+  }
+  // The coordinator may give the replay of its journal to this process.
+  ViewTracker& views = node_.membership->get_view_tracker();
+  const auto wait_for_recovery = [&]() -> Task<> {
+    for (;; co_await views.wait_for_change()) {
+      const NodeState state = views.get_view().nodes[node_.options.node_id].state;
+      if (state == NodeState::kAbsent || state == NodeState::kRejoining) {
+        co_return;
+      }
+    }
+  };
+  co_await run_with_timeout(wait_for_recovery(), node_.options.cluster.lease);
+}
+
+void SessionSupervisor::resume_membership() {
+  is_suspended_ = false;
+  suspension_changed_.notify_all();
+}
+
+Task<Error> SessionSupervisor::wait_for_suspension() {
+  while (!is_suspended_) {
+    co_await suspension_changed_.wait();
+  }
+  co_return Error{ECANCELED, "its program is being reloaded"};
+}
+
 Task<> SessionSupervisor::record_unmount_between_sessions() {
   for (;; co_await session_ended_.wait()) {
     if (session_) {
@@ -140,6 +174,11 @@ Task<> SessionSupervisor::supervise() {
     if (node_.membership) {
       node_.membership->abandon((reason ? *reason : reason.error()).to_string(),
                                 node_.file_locks.has_locks());
+    }
+    has_admission_ = false;
+    suspension_changed_.notify_all();
+    while (is_suspended_) {
+      co_await suspension_changed_.wait();
     }
     if (!reason) {
       if (node_.has_rejoined) {
@@ -283,6 +322,7 @@ Task<Result<Error>> SessionSupervisor::run_session() {
     device = CO_TRY(co_await connect_to_array());
   }
   last_admission_ = admission;
+  has_admission_ = true;
   session_ = std::make_unique<Session>(node_, network_, std::move(device), admission);
 
   SessionEnd end;
@@ -290,6 +330,7 @@ Task<Result<Error>> SessionSupervisor::run_session() {
   watchers.spawn(end.watch(session_->device->wait_for_failure()));
   watchers.spawn(end.watch(session_->locks->wait_for_failure()));
   watchers.spawn(end.watch(wait_for_expulsion(node_.membership->get_view_tracker(), admission)));
+  watchers.spawn(end.watch(wait_for_suspension()));
   watchers.spawn(end.watch_for_error(open_session(admission)));
   const Error reason = co_await end.wait();
   // Cancelling open_session destroys guards, which must no longer release their locks.

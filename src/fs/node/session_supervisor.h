@@ -18,6 +18,12 @@ class SessionSupervisor : public SessionProvider {
   Task<Status> start();
   // Closes the journal and leaves the cluster.
   Task<> stop();
+  // See FileSystem.
+  Task<> suspend_membership();
+  void resume_membership();
+  bool has_file_locks() const {
+    return (session_ ? session_->locks->get_file_locks() : node_.file_locks).has_locks();
+  }
 
  private:
   Task<> supervise();
@@ -30,6 +36,7 @@ class SessionSupervisor : public SessionProvider {
   Task<Result<std::unique_ptr<BlockClient>>> connect_to_array();
   // Returns why the session ended. Fails only for a permanent refusal.
   Task<Result<Error>> run_session();
+  Task<Error> wait_for_suspension();
   Task<Status> open_session(Registration admission);
   Task<Status> read_previous_outcome();
   Task<> fail_as_crashed(Error error);
@@ -48,6 +55,9 @@ class SessionSupervisor : public SessionProvider {
   std::unique_ptr<Session> session_;
   std::unique_ptr<SpaceManager> space_manager_;
   WaitQueue session_ended_;
+  bool is_suspended_ = false;
+  bool has_admission_ = false;    // From the start of a session until it has been abandoned.
+  WaitQueue suspension_changed_;  // For both of those.
   TaskScope scope_;
 };
 

@@ -9,6 +9,7 @@
 #include "fs/coherence/file_locks.h"
 #include "fuse/locks/lock_holder_monitor.h"
 #include "fuse/mount/kernel_probes.h"
+#include "fuse/mount/reload_exit.h"
 #include "fuse/mount/session.h"
 #include "lock/status.h"
 
@@ -121,11 +122,16 @@ class NodeProcess {
       mount_options.inherited_state = std::move(state);
     }
     const uint32_t node_id = mount_options.node_id;
+    TaskScope joining_scope;
+    joining_scope.spawn(exit_on_reload(loop_, link_, /*file_system=*/nullptr));
     auto joined = co_await stoppable_.run(FileSystem::mount(loop_, std::move(mount_options)));
     if (!joined) {
       co_return server_id_status_;
     }
     const std::unique_ptr<FileSystem> file_system = CO_TRY(std::move(*joined));
+    joining_scope.close();
+    TaskScope reload_scope;
+    reload_scope.spawn(exit_on_reload(loop_, link_, file_system.get()));
 
     if (Status status = link_.check_node_name(file_system->get_file_locks().get_node_name());
         !status) {
@@ -151,6 +157,8 @@ class NodeProcess {
       std::_Exit(EXIT_FAILURE);
     }
     link_.end_supervision();
+    reload_scope.close();
+    file_system->resume_membership();
     signal_scope.close();
     stoppable_.close();
     const bool has_left =

@@ -9,6 +9,8 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "base/checksum.h"
+#include "base/versions.h"
 
 namespace tandemfs {
 namespace {
@@ -32,6 +34,12 @@ Result<FileDescriptor> SharedMemory::create_file() {
   }
   munmap(address, kFileBytes);
   return file;
+}
+
+uint64_t SharedMemory::compute_layout_hash() const {
+  return compute_checksum(
+      {reinterpret_cast<const uint8_t*>(layout_.data()), layout_.size() * sizeof(uint64_t)},
+      get_versions().restart_state);
 }
 
 void* SharedMemory::map_bytes(size_t byte_count) {

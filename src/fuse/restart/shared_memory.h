@@ -1,10 +1,11 @@
 #pragma once
 
 // The restart tables' memory: a file in memory that the supervisor maps before it forks. A later
-// supervisor of the same program finds each array again by mapping them in the same order.
+// supervisor with the same layout finds each array again by mapping them in the same order.
 
 #include <boost/noncopyable.hpp>
 #include <cstddef>
+#include <vector>
 
 #include "base/file_descriptor.h"
 
@@ -22,14 +23,19 @@ class SharedMemory : boost::noncopyable {
   // process exits. Only the pages that are used take memory. Throws std::system_error.
   template <typename T>
   T* map_array(size_t count) {
+    layout_.insert(layout_.end(), {count, sizeof(T)});
     return static_cast<T*>(map_bytes(count * sizeof(T)));
   }
+
+  // Identifies the sizes of the arrays so far, and Versions::restart_state.
+  uint64_t compute_layout_hash() const;
 
  private:
   void* map_bytes(size_t byte_count);
 
   int file_;
   size_t mapped_bytes_ = 0;
+  std::vector<uint64_t> layout_;
 };
 
 }  // namespace tandemfs

@@ -15,7 +15,7 @@
 
 #include "fuse/restart/kernel_mount.h"
 #include "fuse/restart/mount_lock.h"
-#include "fuse/restart/supervisor_files.h"
+#include "fuse/restart/reloader.h"
 
 namespace tandemfs {
 namespace {
@@ -64,7 +64,17 @@ class Supervisor {
         link_(files_.devices.empty() ? options.mount_points.size() : files_.devices.size(),
               files_) {}
 
-  Result<int> run_until_stopped() {
+  Result<int> run_until_stopped(std::optional<ReceivedHandover> handover) {
+    if (!link_.has_known_layout()) {
+      remove_stored_files(files_.devices.size());
+      return make_error(ESTALE,
+                        "cannot resume the mounts, whose state has the layout of another build of "
+                        "tandemfs; only a new start of the node can run this one");
+    }
+    if (handover && handover->kind == Handover::Kind::kTrial) {
+      return kSuccessfulTrialExitCode;
+    }
+    reloader_.emplace(files_, link_, std::move(handover));
     TRY(open_signal_descriptor());
     if (link_.is_restart()) {
       adopt_mounts();
@@ -73,6 +83,9 @@ class Supervisor {
       TRY(start_node());
     }
     while (wait_for_node_end() && may_restart_node()) {
+      if (node_id_ != 0) {
+        reloader_->handle_node_end();
+      }
       restart_node();
     }
     // A successor that has not served has not unmounted, and has had no changes to write.
@@ -93,7 +106,9 @@ class Supervisor {
   bool has_all_mounts() const { return files_.devices.size() == link_.connections.size(); }
 
   void adopt_mounts() {
-    spdlog::error("the previous supervisor has died; calls wait for a new node process");
+    if (!reloader_->has_replaced_program()) {
+      spdlog::error("the previous supervisor has died; calls wait for a new node process");
+    }
     node_status_ = W_EXITCODE(0, SIGKILL);
     for (const ConnectionState& connection : link_.connections) {
       mount_locks_.emplace_back(connection.get_mount_root());
@@ -124,15 +139,17 @@ class Supervisor {
   Status open_signal_descriptor() {
     sigset_t signals;
     sigemptyset(&signals);
-    for (const int signal_number : {SIGINT, SIGTERM, SIGUSR1, SIGCONT, SIGCHLD}) {
+    for (const int signal_number : {SIGINT, SIGTERM, SIGUSR1, SIGCONT, SIGCHLD, kReloadSignal}) {
       sigaddset(&signals, signal_number);
     }
     std::signal(SIGCHLD, SIG_DFL);
-    // Their default action would disconnect the mounts. The node process inherits this.
-    for (const int signal_number : {SIGHUP, SIGPIPE, SIGUSR2, SIGXFSZ}) {
+    // Their default action would disconnect the mounts. The node process inherits this. A blocked
+    // signal is queued even if it is ignored.
+    for (const int signal_number : {SIGHUP, SIGPIPE, kReloadSignal, SIGXFSZ}) {
       std::signal(signal_number, SIG_IGN);
     }
-    sigprocmask(SIG_BLOCK, &signals, &node_signal_mask_);
+    sigprocmask(SIG_BLOCK, &signals, nullptr);
+    sigemptyset(&node_signal_mask_);  // After a reload, the supervisor's are blocked already.
     sigaddset(&node_signal_mask_, SIGUSR1);
     signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC));
     return signals_ ? Status() : make_system_error(errno, "cannot create a signalfd");
@@ -206,13 +223,18 @@ class Supervisor {
   bool wait_for_node_end() {
     while (message_socket_) {
       std::array events = {pollfd{signals_.get(), POLLIN}, pollfd{message_socket_.get(), POLLIN}};
-      poll(events.data(), events.size(), -1);
+      poll(events.data(), events.size(), reloader_->get_poll_timeout_ms());
+      if (reloader_->update_progress() && !node_status_) {
+        kill(node_id_, SIGKILL);
+      }
       if (events[0].revents != 0) {
         handle_signal();
       } else if (events[1].revents != 0) {
         std::optional<FileDescriptor> device = receive_supervisor_message(message_socket_.get());
         if (!device) {
-          spdlog::error("node process {} has died", node_id_);
+          if (link_.get_exit_request() != ExitRequest::kAccepted) {
+            spdlog::error("node process {} has died", node_id_);
+          }
           break;
         }
         if (!*device) {
@@ -251,6 +273,13 @@ class Supervisor {
       return;
     }
     const auto signal_number = static_cast<int>(signal.ssi_signo);
+    if (signal_number == kReloadSignal) {
+      if (options_.is_reloadable && signal.ssi_code == SI_QUEUE && stop_signal_ == 0) {
+        reloader_->handle_request(static_cast<pid_t>(signal.ssi_pid), signal.ssi_int,
+                                  message_socket_.get());
+      }
+      return;
+    }
     if (signal_number == SIGINT || signal_number == SIGTERM) {
       stop_signal_ = signal_number;
     }
@@ -278,6 +307,7 @@ class Supervisor {
   const SupervisorOptions& options_;
   SupervisorFiles files_;
   SupervisorLink link_;
+  std::optional<Reloader> reloader_;
   std::list<MountLock> mount_locks_;
   sigset_t node_signal_mask_{};
   FileDescriptor signals_;
@@ -291,9 +321,11 @@ class Supervisor {
 
 }  // namespace
 
-Result<int> run_supervisor(const SupervisorOptions& options) {
-  SupervisorFiles files = TRY(adopt_or_create_files());
-  return Supervisor(options, std::move(files)).run_until_stopped();
+Result<int> run_supervisor(const SupervisorOptions& options,
+                           std::optional<ReceivedHandover> handover) {
+  SupervisorFiles files =
+      TRY(adopt_or_create_files(handover ? std::move(handover->files) : take_stored_files()));
+  return Supervisor(options, std::move(files)).run_until_stopped(std::move(handover));
 }
 
 }  // namespace tandemfs

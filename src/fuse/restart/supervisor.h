@@ -5,6 +5,7 @@
 // callers only wait. It reads no request. If it dies itself, the kernel kills the node process, and
 // the next supervisor adopts the mounts from systemd; see supervisor_files.h.
 
+#include "fuse/restart/program_handover.h"
 #include "fuse/restart/supervisor_link.h"
 
 namespace tandemfs {
@@ -16,9 +17,12 @@ struct SupervisorOptions {
   std::function<void()> on_mounted;
   // Runs in each node process, and returns its exit code.
   std::function<int(SupervisorLink&)> run_node;
+  // Whether running the command line again gives a supervisor of the same mounts; see reloader.h.
+  bool is_reloadable = false;
 };
 
 // Returns the exit code of the last node process. Forks, so the process must have a single thread.
-Result<int> run_supervisor(const SupervisorOptions& options);
+Result<int> run_supervisor(const SupervisorOptions& options,
+                           std::optional<ReceivedHandover> handover = std::nullopt);
 
 }  // namespace tandemfs

@@ -4,7 +4,9 @@
 // the unit's file descriptor store, and passes them to the next supervisor; see
 // FileDescriptorStoreMax in systemd.service(5). Without systemd, nothing is stored.
 
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "fuse/process/socket_pair.h"
@@ -18,12 +20,18 @@ struct SupervisorFiles {
   std::vector<FileDescriptor> devices;
 };
 
-// Whether systemd has passed files of an earlier supervisor, and adopt_or_create_files has not run.
-bool has_stored_files();
+using NamedFiles = std::map<std::string, FileDescriptor>;
 
-// Returns the files of an earlier supervisor, or else new ones without devices. Fails, and empties
-// the store, if they are incomplete or another build of the program has stored them.
-Result<SupervisorFiles> adopt_or_create_files();
+// Whether systemd has passed files of an earlier supervisor, and take_stored_files has not run.
+bool has_stored_files();
+NamedFiles take_stored_files();
+
+// Returns the files of an earlier supervisor, or new ones without devices if `stored` is empty.
+// Fails, and empties the store, if they are incomplete.
+Result<SupervisorFiles> adopt_or_create_files(NamedFiles stored);
+
+// The state comes last.
+std::vector<std::pair<std::string, int>> list_named_files(const SupervisorFiles& files);
 
 void store_files(const SupervisorFiles& files);
 void remove_stored_files(size_t device_count);

@@ -25,6 +25,9 @@ SupervisorLink::SupervisorLink(size_t mount_count, SupervisorFiles& files)
   while (connections.size() < mount_count) {
     connections.emplace_back(memory_, &connections.front());
   }
+  if (!is_restart()) {
+    fields_->layout_hash = memory_.compute_layout_hash();
+  }
 }
 
 bool SupervisorLink::has_overflowed() const {

@@ -2,6 +2,7 @@
 
 // What a node process inherits from its supervisor (supervisor.h).
 
+#include <atomic>
 #include <deque>
 
 #include "fuse/restart/connection_state.h"
@@ -10,6 +11,9 @@
 
 namespace tandemfs {
 
+// The supervisor asks the node process to exit for a reload.
+enum class ExitRequest : uint8_t { kNone, kWithoutFileLocks, kForced, kAccepted };
+
 class SupervisorLink final : public RestartRecorder {
  public:
   SupervisorLink(size_t mount_count, SupervisorFiles& files);
@@ -17,6 +21,11 @@ class SupervisorLink final : public RestartRecorder {
   // Whether the mounts exist, and an earlier process has served them.
   bool is_restart() const { return !devices.empty(); }
   bool has_overflowed() const;
+  // If false, another build has written the state, and no other function may be called.
+  bool has_known_layout() const { return fields_->layout_hash == memory_.compute_layout_hash(); }
+  // The supervisor also writes a byte to `message_socket` for each request. The node process
+  // accepts one, and the supervisor withdraws it, by a compare-and-exchange.
+  std::atomic<ExitRequest>& get_exit_request() { return fields_->exit_request; }
   // These two ignore the mounts that this process has resumed.
   bool has_ended_connection() const;
   bool has_unmounted_connection() const;
@@ -99,6 +108,8 @@ class SupervisorLink final : public RestartRecorder {
   static constexpr size_t kMaxNodeNameBytes = 63;
 
   struct Fields {
+    uint64_t layout_hash;  // It is the first field in every build.
+    std::atomic<ExitRequest> exit_request;
     DoubleBuffer<JournalTail> journal_tail;
     DoubleBuffer<DurableView> durable_view;
     size_t failed_start_count;

@@ -1,0 +1,20 @@
+#include "base/versions.h"
+
+namespace tandemfs {
+namespace {
+
+constexpr Versions kVersions{.marker = {"build versions:"},
+                             .lock_protocol = 10,
+                             .block_extension = 3,
+                             .restart_state = 1,
+                             .program = {TANDEMFS_VERSION}};
+
+}  // namespace
+
+const Versions& get_versions() {
+  // The compiler cannot copy the values into the code.
+  static const Versions* const volatile address = &kVersions;
+  return *address;
+}
+
+}  // namespace tandemfs

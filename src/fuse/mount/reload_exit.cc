@@ -1,0 +1,52 @@
+#include "fuse/mount/reload_exit.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+namespace tandemfs {
+namespace {
+
+constexpr Duration kLockPollInterval = std::chrono::microseconds(200);
+
+// A successor would kill the holders of file locks. Returns if the request has been withdrawn.
+Task<> serve_exit_request(std::atomic<ExitRequest>& shared_request, FileSystem* file_system) {
+  for (ExitRequest request{}; (request = shared_request) != ExitRequest::kNone;
+       co_await sleep_for(kLockPollInterval)) {
+    const auto may_exit = [&] {
+      return request == ExitRequest::kForced || file_system == nullptr ||
+             !file_system->has_file_locks();
+    };
+    if (!may_exit()) {
+      continue;
+    }
+    if (file_system != nullptr) {
+      co_await file_system->suspend_membership();
+    }
+    // A lock may have been granted before the session ended.
+    if (may_exit() && shared_request.compare_exchange_strong(request, ExitRequest::kAccepted)) {
+      spdlog::info("exiting for a reload");
+      std::_Exit(EXIT_SUCCESS);
+    }
+    if (file_system != nullptr) {
+      file_system->resume_membership();
+    }
+  }
+}
+
+}  // namespace
+
+Task<> exit_on_reload(EventLoop& loop, SupervisorLink& link, FileSystem* file_system) {
+  const std::unique_ptr<Poller::Watcher> watcher = loop.watch_input(link.message_socket.get());
+  while (true) {
+    char byte = 0;
+    while (recv(link.message_socket.get(), &byte, 1, MSG_DONTWAIT) > 0) {
+    }
+    if (link.get_exit_request() == ExitRequest::kNone) {
+      co_await watcher->wait_for_event();
+    } else {
+      co_await serve_exit_request(link.get_exit_request(), file_system);
+    }
+  }
+}
+
+}  // namespace tandemfs
