@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <regex>
 #include <thread>
 
 #include "cluster/next_build.h"
@@ -46,6 +47,16 @@ class UpgradeTest : public FaultFixture {
     }));
   }
 
+  // Returns once `wrapper` has started `script`. The test itself keeps no file open while a mount
+  // stalls, because each child process would block in closing it.
+  std::unique_ptr<Subprocess> start_holder(CommandLine wrapper, const std::string& script) const {
+    const Path ready = get_directory() / "ready";
+    wrapper.insert(wrapper.end(), {"sh", "-c", R"(: >"$0"; )" + script, ready});
+    auto holder = std::make_unique<Subprocess>(wrapper);
+    EXPECT_TRUE(wait_until([&] { return fs::remove(ready); }));
+    return holder;
+  }
+
   void replace_server(const std::string& name, const CommandLine& arguments) {
     kill_processes({name});
     start_daemon(name, arguments, use_installed_program);
@@ -86,6 +97,30 @@ TEST_F(UpgradeTest, ReloadKeepsOpenFilesAndFailsNoCall) {
   EXPECT_EQ(status["nodes"][0]["version"], own_version);
   EXPECT_EQ(status["lock_servers"][0]["version"], own_version);
   EXPECT_EQ(status["block_server_version"], own_version);
+}
+
+TEST_F(UpgradeTest, ReloadAppliesNewSettingsAndLosesNoBufferedWrite) {
+  write_file(get_config_path(),
+             "buffered_writes = 'on'\n" + std::regex_replace(read_file(get_config_path()),
+                                                             std::regex("buffered_writes.*"), ""));
+  run_checked_command(make_reload_command());
+  size_t file_count = 0;
+  {
+    const std::jthread writer([&](const std::stop_token& stop_token) {
+      for (; !stop_token.stop_requested(); ++file_count) {
+        const FileDescriptor file =
+            open_file(get_mount(1) / std::to_string(file_count), O_WRONLY | O_CREAT | O_EXCL);
+        ASSERT_EQ(try_write(file, "first"), 0);
+        std::this_thread::sleep_for(20ms);
+        ASSERT_EQ(try_write(file, "second"), 0);
+      }
+    });
+    ASSERT_TRUE(wait_until([&] { return query_counter("node-1", "fs.buffered_writes") > 0; }));
+    run_checked_command(make_reload_command());
+  }
+  for (size_t index = 0; index < file_count; ++index) {
+    ASSERT_EQ(read_file(get_mount(0) / std::to_string(index)), "firstsecond");
+  }
 }
 
 TEST_F(UpgradeTest, UnusableProgramChangesNothing) {
@@ -130,14 +165,7 @@ TEST_F(UpgradeTest, ProgramWhoseNodeProcessCrashesIsRolledBack) {
 
 TEST_F(UpgradeTest, ReloadWaitsForTheEndOfFileLocksUnlessItIsForced) {
   install_file(installed_program, make_next_build());
-  const auto start_holder = [&](const std::string& name) {
-    auto holder = std::make_unique<Subprocess>(
-        CommandLine{"flock", "--no-fork", get_mount(1) / "file", "sh", "-c", R"(: >"$0"; exec cat)",
-                    get_directory() / name});
-    EXPECT_TRUE(wait_until([&] { return fs::exists(get_directory() / name); }));
-    return holder;
-  };
-  const auto first_holder = start_holder("first");
+  const auto first_holder = start_holder({"flock", "--no-fork", get_mount(1) / "file"}, "exec cat");
   {
     Subprocess reload(make_reload_command());
     ASSERT_TRUE(wait_for_log("node-1", "a reload waits"));
@@ -147,7 +175,8 @@ TEST_F(UpgradeTest, ReloadWaitsForTheEndOfFileLocksUnlessItIsForced) {
   EXPECT_EQ(first_holder->wait_for_exit().exit_code, 0);
   expect_mount_to_work(own_version);
 
-  const auto second_holder = start_holder("second");
+  const auto second_holder =
+      start_holder({"flock", "--no-fork", get_mount(1) / "file"}, "exec sleep 60");
   CommandLine forced = make_reload_command();
   forced.emplace_back("--force");
   run_checked_command(forced);
@@ -160,7 +189,8 @@ class ProtocolUpgradeTest : public UpgradeTest, public testing::WithParamInterfa
 
 TEST_P(ProtocolUpgradeTest, CallsWaitUntilAllProcessesAgree) {
   terminate_process("node-0");
-  const FileDescriptor file = open_file(get_mount(1) / "file", O_RDONLY);
+  const auto reader =
+      start_holder({"sh", "-c", R"(exec "$@" 3<"$0")", get_mount(1) / "file"}, "cat; cat <&3");
   install_file(installed_program, make_next_build([](Versions& versions) {
                  ++versions.lock_protocol;
                  ++versions.block_extension;
@@ -181,7 +211,7 @@ TEST_P(ProtocolUpgradeTest, CallsWaitUntilAllProcessesAgree) {
   }
   EXPECT_EQ(wait_for_result(call, 60s), 0);
   expect_mount_to_work("next");
-  EXPECT_EQ(read_contents(file), "data");
+  EXPECT_EQ(reader->wait_for_exit().output, "data");
 }
 
 INSTANTIATE_TEST_SUITE_P(Orders, ProtocolUpgradeTest, testing::Values("nlb", "lbn", "bnl"));

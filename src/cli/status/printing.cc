@@ -73,6 +73,9 @@ void print_status_report(const StatusReport& report) {
     fmt::print("block server: {}\nstandby: {}\n", format_cell(report, "block_server"),
                format_standby(report["standby"]));
   }
+  if (report.contains("block_server_version")) {
+    fmt::print("block server version: {}\n", format_cell(report, "block_server_version"));
+  }
   if (report.contains("space")) {
     print_space(report["space"]);
   }

@@ -112,6 +112,12 @@ class ClusterFileSystem final : public FileSystem {
   void resume_membership() override { supervisor_.resume_membership(); }
   bool has_file_locks() const override { return supervisor_.has_file_locks(); }
 
+  Task<bool> suspend_write_buffering(Duration timeout) override {
+    node_.options.buffers_writes = false;
+    co_return (co_await run_with_timeout(write_buffers_.finish_all_files(), timeout)).has_value();
+  }
+  void resume_write_buffering() override { node_.options.buffers_writes = buffers_writes_; }
+
   InodeId get_root() const override {
     return {node_.superblock.root_inode_address / kSectorBytes,
             static_cast<uint32_t>(node_.superblock.root_inode_generation), true};
@@ -556,6 +562,7 @@ class ClusterFileSystem final : public FileSystem {
   SessionSupervisor supervisor_;
   LocalNode& node_;
   DirectoryListings listings_{supervisor_};
+  const bool buffers_writes_ = node_.options.buffers_writes;
   WriteBuffers write_buffers_{supervisor_};
   FileLocks file_locks_{supervisor_};
   MoveWatcher move_watcher_{supervisor_};

@@ -7,29 +7,39 @@ namespace tandemfs {
 namespace {
 
 constexpr Duration kLockPollInterval = std::chrono::microseconds(200);
+constexpr Duration kWriteBufferTimeout = std::chrono::seconds(2);
 
-// A successor would kill the holders of file locks. Returns if the request has been withdrawn.
+// A successor would kill the holders of file locks, and lack the content of write buffers.
+Task<bool> may_exit(FileSystem* file_system, ExitRequest request, Duration timeout) {
+  if (file_system == nullptr) {
+    co_return true;
+  }
+  const bool has_no_buffers = co_await file_system->suspend_write_buffering(timeout);
+  co_return request == ExitRequest::kForced || (has_no_buffers && !file_system->has_file_locks());
+}
+
+// Returns if the request has been withdrawn.
 Task<> serve_exit_request(std::atomic<ExitRequest>& shared_request, FileSystem* file_system) {
   for (ExitRequest request{}; (request = shared_request) != ExitRequest::kNone;
        co_await sleep_for(kLockPollInterval)) {
-    const auto may_exit = [&] {
-      return request == ExitRequest::kForced || file_system == nullptr ||
-             !file_system->has_file_locks();
-    };
-    if (!may_exit()) {
+    if (!co_await may_exit(file_system, request, kWriteBufferTimeout)) {
       continue;
     }
     if (file_system != nullptr) {
       co_await file_system->suspend_membership();
     }
     // A lock may have been granted before the session ended.
-    if (may_exit() && shared_request.compare_exchange_strong(request, ExitRequest::kAccepted)) {
+    if (co_await may_exit(file_system, request, Duration::zero()) &&
+        shared_request.compare_exchange_strong(request, ExitRequest::kAccepted)) {
       spdlog::info("exiting for a reload");
       std::_Exit(EXIT_SUCCESS);
     }
     if (file_system != nullptr) {
       file_system->resume_membership();
     }
+  }
+  if (file_system != nullptr) {
+    file_system->resume_write_buffering();
   }
 }
 
