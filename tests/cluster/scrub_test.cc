@@ -6,10 +6,10 @@
 
 #include <thread>
 
-#include "cluster/local_cluster.h"
 #include "format/inode_pages.h"
 #include "format/superblock.h"
 #include "fuse/protocol/inspection_ioctl_protocol.h"
+#include "known_bugs/disk_fault_fixture.h"
 
 namespace tandemfs {
 namespace {
@@ -232,6 +232,9 @@ TEST_F(ScrubTest, UsageHasEveryReturnedChangeAndCountsAHardLinkOnce) {
       {"name": ".", "bytes": 0, "allocated_bytes": 0, "files": 1, "directories": 1}],
       "total": {"bytes": 1058577, "allocated_bytes": 16384, "files": 3, "directories": 4}})"));
 
+  EXPECT_THAT(run_checked_command(make_tandemfs_command({"usage", top})).output,
+              testing::ContainsRegex("\n +10000 +12288 +1 +2  \"a\"\n"));
+
   // Only the dead node's journal has this file.
   write_file(top / "b/last", "x");
   kill_processes({"node-1"});
@@ -256,6 +259,22 @@ TEST_F(ScrubTest, RefusesOtherUsersAndOtherDirectories) {
       HasSubstr("is not the root of its volume"));
   EXPECT_THAT(run_command(make_tandemfs_command({"usage", get_directory()})).error_output,
               HasSubstr("is not on a tandemfs mount"));
+}
+
+using ScrubDiskTest = DiskFaultFixture;
+
+TEST_F(ScrubDiskTest, ReportsAnUnreadableBlockByPath) {
+  start_cluster_on_disk();
+  write_file(get_mount(0) / "unreadable", generate_data(5 * kBlockBytes, 1) + std::string(kMarker));
+  stop_cluster();
+  const uint64_t offset = read_file(backing_path).rfind(kMarker);
+  restart_processes();
+  disk->inject_fault({.begin = offset, .end = offset + 1});
+  const ProcessResult result = run_command(make_tandemfs_command(
+      {"scrub", get_mount(1), "--state-directory", get_directory() / "scrub"}));
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output,
+              testing::ContainsRegex("/unreadable\": .* first at offset 20480\n.*: 1 damaged"));
 }
 
 }  // namespace

@@ -13,7 +13,11 @@ class SpaceMonitor {
 
   // The free bytes beyond the reserve for root.
   Task<uint64_t> estimate_unreserved_bytes();
+  // `byte_count` is an upper bound, so only the region table decides that nothing is left.
   void record_taken_bytes(uint64_t byte_count) {
+    if (unreserved_bytes_ > 0 && byte_count + kBlockBytes > unreserved_bytes_) {
+      expire_estimate();
+    }
     unreserved_bytes_ -= std::min(unreserved_bytes_, byte_count);
   }
   // Makes the next estimate read the region table.

@@ -84,6 +84,9 @@ class FileScrub {
   }
 
   Task<Result<Outcome>> verify_file() {
+    if ((inode_.flags & kInodeFlagDataLost) != 0) {
+      co_return report_damage("its buffered writes have been lost");
+    }
     if (inode_.xattr_address != 0) {
       if (const Outcome outcome = CO_TRY(co_await verify_xattrs()); outcome != Outcome::kIntact) {
         co_return outcome;
