@@ -12,16 +12,17 @@ The helper existed so that the node knows when a timeout has started. A caller s
 [since the attributes are uncached](bugs/331-late-attribute-timeout.md) that always sends GETATTR. So any lookup may get a timeout, and is *pending* until its thread's next GETATTR or LOOKUP.
 A revocation waits for the pending lookups of its directories, and then ends the timeouts as before. The pending threads are in shared memory, so a restarted process waits for them too.
 
-A call can end with the lookup, as an `O_PATH` open or a walk into a submount does. Only a revocation then asks procfs:
+A call can end with the lookup, as an `O_PATH` open or a walk into a submount does. Only a revocation then inspects the thread:
 
 | The thread | Has started the timeout if |
 | --- | --- |
 | Has exited | Always |
 | Sleeps | Its stack has no frame of a FUSE lookup, or it waits for another reply |
-| Runs, and never sleeps | The kernel has the inode, and the thread's CPU time has since advanced 50 times. Only a few hundred instructions remain after the inode's allocation |
+| Runs, and never sleeps | A timer of `perf_event_open` has interrupted it in user mode. Where that call is refused, the change waits until the thread sleeps |
 | Is runnable without a CPU | It may not have. The change waits, as it would for a kernel lock of that thread |
 
-The third row is the only inference. It counts updates and not time, because a descheduled virtual CPU can add any time at once. If it were wrong, the helper that follows the move would still correct the dentry.
+No row depends on a duration. A thread that a security module hides gets no timeout. The first version took 50 updates of a running thread's CPU time for proof,
+which a thread that spins on a kernel lock would also give.
 
 - **A first lookup reads the name twice.** A directory without a node has no watch, so it could move between the read and the reply. The second read is under a temporary watch, and needs no message.
 - **A young directory still needs 12 lookups.** A timeout costs the next rename, `rmdir` or `chmod` a helper thread, and `tar`, `rsync` and temporary directories have those within seconds.
@@ -49,4 +50,4 @@ FUSE requests, on a machine with a load average above 100. The first two rows in
 ## Tests
 
 `StableDirectoryTest`. The 294 cluster tests of directories, renames, mounts and restarts also ran once with every directory counted as old, and showed no difference but the earlier caching.
-No test has a lookup that is pending across a restart.
+`RestartedStableDirectoryTest` shows that the next process waits for a pending lookup, but no test keeps a caller off its CPU for a whole restart.

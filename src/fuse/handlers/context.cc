@@ -1,6 +1,5 @@
 #include "fuse/handlers/context.h"
 
-#include "fuse/process/thread_files.h"
 #include "fuse/protocol/kernel_protocol.h"
 
 namespace tandemfs {
@@ -27,8 +26,6 @@ MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
       rename_guard(file_system, nodes, entry_cache),
       write_limiter(file_system) {
   nodes.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);
-  entry_cache.has_kernel_inode =
-      std::bind_front(&SizeChannel::invalidate_attributes, &kernel_sizes.get_channel());
   if (connection.copy_init_request().empty()) {
     nodes.get_node(kRootNodeId).permissions.mark_new();
   }
@@ -42,9 +39,7 @@ void MountContext::attach_to_mount(int device, const MountRoot& root) {
 }
 
 void MountContext::enable_directory_cache() {
-  if (has_scheduler_statistics()) {
-    entry_cache.on_grant = std::bind_front(&ConnectionState::record_cached_directory, &connection);
-  }
+  entry_cache.on_grant = std::bind_front(&ConnectionState::record_cached_directory, &connection);
 }
 
 void MountContext::use_kernel_features(const fuse_init_in& init) {

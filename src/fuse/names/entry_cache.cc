@@ -89,7 +89,8 @@ std::chrono::seconds EntryCache::grant_timeout(pid_t thread_id, NodeId id, const
   const size_t index = get_slot_index(thread_id);
   if (!is_worth_caching(id, found, now) || !epoch || epoch != get_grant_epoch() ||
       now < suspension_end_time_ || recent_grants_.size() >= kMaxRecentGrantCount ||
-      !is_cacheable(node) || !try_free_slot(index)) {
+      !is_cacheable(node) || !try_free_slot(index) ||
+      caller_filter_.is_inspection_denied(thread_id)) {
     return {};
   }
   std::shared_ptr<Grant>& grant = grants_[id];
@@ -271,11 +272,7 @@ Task<> EntryCache::wait_for_pending_lookups() {
     }
     lookup_wait_count.add();
     std::function<bool()> is_free = [&] { return lookup.thread_id == 0; };
-    std::function<bool()> has_inode = [this, id = lookup.node] {
-      return nodes_.find_node(id) == nullptr || has_kernel_inode(id);
-    };
-    co_await wait_until_lookup_is_finished(lookup.thread_id, std::move(is_free),
-                                           std::move(has_inode));
+    co_await wait_until_lookup_is_finished(lookup.thread_id, std::move(is_free));
     finish_lookup(index);
   }
 }

@@ -4,7 +4,7 @@
 // journal/directory-cache.md.
 //
 // - A timeout starts when its caller runs again, which can be any time after the reply. The lookup
-//   is pending until that thread's next GETATTR or LOOKUP, or until procfs shows that it has ended.
+//   is pending until that thread's next GETATTR or LOOKUP, or until it is seen to have ended.
 //   A revocation first waits for that.
 // - A timeout ends before the directory's inode lock leaves MoveWatcher, and so before any rename
 //   or removal. Those of its ancestors and descendants end too, because the kernel compares their
@@ -26,6 +26,7 @@
 
 #include "fuse/names/move_follower.h"
 #include "fuse/nodes/pending_lookup.h"
+#include "fuse/process/caller_filter.h"
 #include "fuse/process/coarse_clock.h"
 
 namespace tandemfs {
@@ -55,7 +56,6 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
 
   // Precedes each reply with a timeout. Nothing is cached while it is unset.
   std::function<void(NodeId)> on_grant;
-  std::function<bool(NodeId)> has_kernel_inode;
 
   // Follows the arrival of each GETATTR and LOOKUP.
   void record_request(pid_t thread_id) {
@@ -134,6 +134,7 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
   const NodeTable& nodes_;
   const MountRoot& root_;
   const MoveFollower& follower_;
+  CallerFilter caller_filter_;
   PendingLookups& pending_lookups_;
   // The grant of each of those. Null for a lookup of an earlier process.
   std::array<std::shared_ptr<Grant>, std::tuple_size_v<PendingLookups>> slot_grants_;

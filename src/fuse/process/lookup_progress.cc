@@ -1,6 +1,14 @@
 #include "fuse/process/lookup_progress.h"
 
+#include <linux/perf_event.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <boost/scope_exit.hpp>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -13,31 +21,21 @@ namespace {
 
 constexpr Duration kFirstPollInterval = std::chrono::microseconds(50);
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(2);
-// A virtual CPU that is descheduled can add any CPU time, but only at one update.
-constexpr int kMinCpuTimeUpdateCount = 50;
+constexpr uint64_t kSamplePeriodNs = 100'000;
+constexpr int kSampleTimeoutMs = 2;
 constexpr Duration kInspectionTimeout = std::chrono::milliseconds(100);
 constexpr ptrdiff_t kMaxThreadCount = 16;
 
 std::counting_semaphore<> thread_slots(kMaxThreadCount);
 
-// "status" can show a sleep that a preempted thread has only prepared. "syscall" cannot, but a
-// security module may hide it.
-bool is_running(pid_t thread_id) {
-  const std::string text = read_thread_file(thread_id, "syscall");
-  return text.empty()
-             ? find_status_value(read_thread_file(thread_id, "status"), "State").starts_with('R')
-             : text == kRunningThreadText;
+bool has_state(pid_t thread_id, std::string_view letters) {
+  const std::string status = read_thread_file(thread_id, "status");
+  return find_status_value(status, "State").find_first_of(letters) == 0;
 }
 
-bool is_applying_lookup(std::string_view stack) {
-  const auto contains = [&](std::string_view text) { return stack.find(text) != stack.npos; };
-  // A thread that waits for a reply is in a later request, unless a security module is reading the
-  // label of the new inode.
-  if (contains(" request_wait_answer") && !contains("xattr")) {
-    return false;
-  }
-  return contains(" fuse_lookup") || contains(" fuse_atomic_open") ||
-         contains(" fuse_dentry_revalidate");
+// "status" can show a sleep that a preempted thread has only prepared. "syscall" cannot.
+bool is_running(pid_t thread_id) {
+  return read_thread_file(thread_id, "syscall") == kRunningThreadText;
 }
 
 // The stack of a thread that wakes during the read is empty or truncated.
@@ -46,38 +44,62 @@ bool is_sleeping_outside_lookup(pid_t thread_id) {
     return false;
   }
   const std::string stack = read_thread_file(thread_id, "stack");
-  return !is_applying_lookup(stack) && !is_running(thread_id) &&
+  const auto contains = [&](std::string_view text) { return stack.find(text) != stack.npos; };
+  if (!contains("+0x")) {
+    // The kernel has no symbols, or the thread has become hidden. It allocates in state D.
+    return has_state(thread_id, "STtZ") && !is_running(thread_id);
+  }
+  const bool is_in_lookup = contains(" fuse_lookup") || contains(" fuse_atomic_open") ||
+                            contains(" fuse_dentry_revalidate");
+  // A thread that waits for a reply is in a later request, unless a security module is reading the
+  // label of the new inode.
+  const bool is_in_later_request = contains(" request_wait_answer") && !contains("xattr");
+  return (!is_in_lookup || is_in_later_request) && !is_running(thread_id) &&
          stack == read_thread_file(thread_id, "stack");
 }
 
-// Unlike "status", those files wait for an execve, which can wait for this process's FLUSH reply.
-Task<bool> has_finished_lookup(pid_t thread_id) {
-  const std::string status = read_thread_file(thread_id, "status");
-  if (status.empty() || find_status_value(status, "State").starts_with('R')) {
-    co_return status.empty() && has_thread_exited(thread_id);
+// The kernel records a sample only if its timer has interrupted the thread in user mode.
+bool is_seen_in_user_mode(pid_t thread_id) {
+  perf_event_attr attributes{};
+  attributes.type = PERF_TYPE_SOFTWARE;
+  attributes.size = sizeof(attributes);
+  attributes.config = PERF_COUNT_SW_CPU_CLOCK;
+  attributes.sample_period = kSamplePeriodNs;
+  attributes.exclude_kernel = 1;
+  attributes.wakeup_events = 1;
+  const FileDescriptor event(
+      static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread_id, /*cpu=*/-1,
+                               /*group_fd=*/-1, PERF_FLAG_FD_CLOEXEC)));
+  const size_t ring_bytes = 2 * static_cast<size_t>(getpagesize());
+  void* const ring = mmap(nullptr, ring_bytes, PROT_READ, MAP_SHARED, event.get(), 0);
+  if (ring == MAP_FAILED) {
+    return false;
   }
-  auto inspect = std::bind_front(is_sleeping_outside_lookup, thread_id);
-  const std::optional<bool> is_finished =
+  BOOST_SCOPE_EXIT_ALL(&) { munmap(ring, ring_bytes); };
+  pollfd request{.fd = event.get(), .events = POLLIN};
+  return poll(&request, 1, kSampleTimeoutMs) == 1 && (request.revents & POLLIN) != 0;
+}
+
+// Those calls wait for an execve of the thread, which can wait for this process's FLUSH reply.
+Task<bool> inspect_thread(bool (*predicate)(pid_t), pid_t thread_id) {
+  auto inspect = std::bind_front(predicate, thread_id);
+  const std::optional<bool> result =
       co_await run_blocking_call(thread_slots, get_time() + kInspectionTimeout, std::move(inspect));
-  co_return is_finished.value_or(false);
+  co_return result.value_or(false);
 }
 
 }  // namespace
 
-Task<> wait_until_lookup_is_finished(pid_t thread_id, std::function<bool()> is_cancelled,
-                                     std::function<bool()> has_kernel_inode) {
-  uint64_t cpu_time_ns = 0;
-  int update_count = 0;
-  for (Duration interval = kFirstPollInterval;
-       !is_cancelled() && update_count <= kMinCpuTimeUpdateCount;
+Task<> wait_until_lookup_is_finished(pid_t thread_id, std::function<bool()> is_cancelled) {
+  for (Duration interval = kFirstPollInterval; !is_cancelled() && !has_thread_exited(thread_id);
        interval = std::min(2 * interval, kMaxPollInterval)) {
-    if (co_await has_finished_lookup(thread_id)) {
+    if (!has_state(thread_id, "R") &&
+        co_await inspect_thread(is_sleeping_outside_lookup, thread_id)) {
       co_return;
     }
-    const uint64_t current_ns = read_cpu_time_ns(thread_id);
-    if (std::exchange(cpu_time_ns, current_ns) != current_ns &&
-        (update_count != 0 || has_kernel_inode())) {
-      ++update_count;
+    // Most threads sleep or send a request before this.
+    if (interval == kMaxPollInterval && co_await inspect_thread(is_seen_in_user_mode, thread_id)) {
+      co_return;
     }
     co_await sleep_for(interval);
   }

@@ -102,15 +102,11 @@ uint64_t read_cpu_time_ns(pid_t thread_id) {
   return std::strtoull(read_thread_file(thread_id, "schedstat").c_str(), nullptr, 10);
 }
 
-bool has_scheduler_statistics() {
-  return static_cast<bool>(open_thread_file(getpid(), "schedstat"));
-}
-
 // Unlike "stat" and "syscall", these two files take no lock that a thread holds during a request.
 Task<bool> wait_until_thread_sleeps(pid_t thread_id) {
   // Far more CPU time than a thread needs to send a request or to apply a reply.
   constexpr uint64_t kMaxRunTimeNs = 5'000'000;
-  if (!has_scheduler_statistics()) {
+  if (!open_thread_file(getpid(), "schedstat")) {
     co_return false;
   }
   const auto read_sleep_count = [=]() -> std::optional<std::string> {

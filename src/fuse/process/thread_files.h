@@ -43,7 +43,6 @@ uint64_t parse_effective_capabilities(std::string_view status);
 
 // Returns 0 if the thread has exited, or the kernel has no scheduler statistics.
 uint64_t read_cpu_time_ns(pid_t thread_id);
-bool has_scheduler_statistics();
 
 // Also returns once the thread has used 5 ms of CPU time. Returns false at once if the kernel has
 // no scheduler statistics.
