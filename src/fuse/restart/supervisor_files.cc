@@ -95,6 +95,7 @@ Result<SupervisorFiles> adopt_or_create_files(NamedFiles stored) {
 
 std::vector<std::pair<std::string, int>> list_named_files(const SupervisorFiles& files) {
   std::vector<std::pair<std::string, int>> named_files;
+  named_files.reserve(files.devices.size() + 4);
   for (size_t index = 0; index < files.devices.size(); ++index) {
     named_files.emplace_back(get_device_name(index), files.devices[index].get());
   }
