@@ -104,14 +104,20 @@ Task<Status> LoopDevice::write_durably_by(uint64_t offset, ByteSpan data, Instan
 
 Task<Status> LoopDevice::commit_by(Instant due_time) {
   const uint64_t commit_number = request_commit();
-  if (get_time() < due_time) {
+  const bool is_due_later = get_iteration_time() < due_time;
+  // The loop wakes once if it waits first for the later of the two events.
+  if (is_due_later && !was_commit_late_) {
     co_await sleep_until(due_time);
     if (store_.get_committer().has_succeeded(commit_number)) {
       co_return Status();
     }
-    late_commit_counter.add();
   }
-  co_return co_await wait_for_commit(commit_number);
+  const Status status = co_await wait_for_commit(commit_number);
+  if (is_due_later) {
+    was_commit_late_ = get_iteration_time() > due_time;
+    late_commit_counter.add(was_commit_late_ ? 1 : 0);
+  }
+  co_return status;
 }
 
 Task<Status> LoopDevice::write_batch(WriteBatch batch, BatchMode mode, Instant due_time) {

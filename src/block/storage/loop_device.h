@@ -61,6 +61,7 @@ class LoopDevice final : public BlockDevice {
   // The commit that this loop last began to wait for. All its waiters share one wakeup.
   std::shared_ptr<Completion> commit_completion_;
   uint64_t awaited_commit_number_ = 0;
+  bool was_commit_late_ = false;  // For the last write that had a due time.
   // The writes that have found the cache or the log full, or such a write ahead of them, take
   // turns.
   uint64_t issued_ticket_count_ = 0;
