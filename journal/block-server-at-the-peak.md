@@ -20,7 +20,7 @@ switches of `experiments/block_server_limits`, so differences under 10% mean not
 | `group_sync` on tmpfs | 18,000, 41 | |
 
 - As built, the server takes 120 µs of CPU time and 16.5 kB of disk writes for a delivery, and 73 µs and 14.3 kB for one call. The budget of 70 µs is missed. About half of its event loops' time is in `send` and `recv`.
-- Above 50,000 calls a second, something other than the disk is the limit: the server then uses 3.4 CPUs, 20 are idle, and under 2% of the commits are late. Whether it carries 120,000 is unknown. That would be 1.7 GB/s.
+- Above 50,000 calls a second, something other than the disk is the limit, later found to be [a lock convoy](cache-lock-convoy.md): the server then uses 3.4 CPUs, 20 are idle, and under 2% of the commits are late. Whether it carries 120,000 is unknown. That would be 1.7 GB/s.
 - Writes in place cost the mounts a fifth of their rate, and the log was full at times for the one call.
 - tmpfs is no upper bound unless the log is selected, because one thread makes all writes of `group_sync`.
 

@@ -27,3 +27,33 @@ each other one at a time. A profile of CPU time does not show this, and neither 
 | A thread populates the cache's memory ahead of its use | No page fault under a lock. The shards take blocks from one arena, so an idle server stays small |
 
 Not built: a lock for each page, taken under one shard's mutex at a time. It has no waits while holding a mutex, but doubles the lock operations, and every other user of a page would have to wait for it.
+
+## Result
+
+An otherwise idle machine with 32 vCPUs, `bench/targets peak` with host names and 8 CPUs for the servers, three alternating runs. The three changes were not measured apart.
+
+| | Before | After |
+| --- | --- | --- |
+| The one call, 16 threads on each of 64 nodes, deliveries/s | 51,755 (43,695 to 53,595) | 86,625 (75,482 to 88,425) |
+| Its p99, ms | 79 (68 to 103) | 35 (33 to 68) |
+| The server's CPU time for one, µs | 68 | 51 |
+| POSIX calls, 8 mounts, deliveries/s | 34,601 (32,530 to 34,756) | 35,509 (33,209 to 35,967) |
+| A durable write of theirs in the server, ms | 2.3 | 2.05 |
+
+## The next limit: the disk
+
+With the one call the disk is then busy for 83% of the time at 1.2 GB/s, and a commit of 1.4 MB takes 2.5 ms. A put writes 14.5 kB: 6.1 to the log, 1.6 of parity and 6.8 in place. At the 1.9 GB/s
+that `fio` gets with requests of 1 MiB, 130,000 a second would leave no idle time at all. The virtual disk serves one request at a time, for about 13 µs and its bytes.
+
+With POSIX calls, a commit of 240 kB takes 0.97 ms and the next starts at once, so a write waits for 1.5 of them. The thread computes for about 0.4 ms of that. It waits three times: for its writes, for the log's inode,
+which `fdatasync` writes on an ext4 without a journal, and for the flush.
+
+| Change | Gain by itself |
+| --- | --- |
+| Byte parity with explicit vectors. Clang loaded 4 bytes at a time | 7.6 to 21 GB/s in the CPU's cache. It had been a quarter of the thread's samples |
+| Huge pages for the buffers of direct I/O | Not measured alone |
+| A loop waits first for the commit if the last one outlasted `--flush-latency` | For a durable write on a loaded machine, 0.46 timer updates became 0.01, and 1.3 calls of `epoll_wait` 0.8 |
+
+**Overlapping commits are still not built.** The design: each slot's descriptor states the durable position, K commits in flight need 2K slots, a valid group after an invalid one proves damage only if it is stated as
+durable, and a restart erases the K groups after the head. But the disk is already busy for 73% of the time with 1,040 commits a second. Each further one adds a flush of 0.1 ms and up to 64 KiB of parity,
+so twice as many would saturate it.

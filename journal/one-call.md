@@ -83,4 +83,4 @@ For each put of 4 KiB into one shared directory, with 2% racing, 8 threads on ea
 The block server wrote 21 kB to its disk for each put, which at 120,000 a second would be 2.5 GB/s.
 
 On an idle machine, 64 nodes at 7ef2139 made 43,919 puts a second (median of three) with a p99 of 95 ms, against a target of 120,000. A put took 88 µs in its node, 20 in the lock servers, 79 in the block server
-and 24 in the generator, and the CPUs were 70% idle. So the block server or its disk is the limit.
+and 24 in the generator, and the CPUs were 70% idle. So the block server or its disk is the limit. It was [a lock convoy](cache-lock-convoy.md) in the server.

@@ -25,6 +25,18 @@ also has the gain. With buckets that were still sorted it was 1.9 kB sent and 7 
 
 Images of up to a sector stay whole, so none of this applies to inodes and small directories.
 
+## A damaged ledger
+
+In [the independent check](checks/storage-and-tools.md), two of 100 damaged pages were reservations, and their nodes could not mount.
+
+| Option | Verdict |
+| --- | --- |
+| Whole images for ledger pages | Up to 4 kB more in each record on a fragmented volume, and no help once the journal has been checkpointed |
+| **The node treats a corrupt reservation, free queue or orphan table as empty** | They list only space, so that leaks until a repair. The next change replaces the page, with a version 2<sup>32</sup> higher, because the journal of an adopter may hold the lost one |
+
+One page can still stop a recovery, as before deltas: a corrupt chunk header that no journal holds, while a journal holds pages of that chunk. Replay then cannot tell a new inode from a block that has since become
+file data. Skipping the page would lose a durable change, and writing it could destroy data, so that is left to the repair.
+
 ## Tests
 
 `CrashTest` changes pages by random ranges and lengths, and requires gaps and torn pages to occur. It failed with each of these faults: deltas applied across a gap, a

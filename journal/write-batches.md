@@ -44,5 +44,5 @@ At the peak the parity is about 2,000 bytes.
 
 ## Changed tests
 
-The tests of padded, mirrored and lazy writes became tests of batches. The server no longer rejects overlapping copies: segments must not overlap, and nothing depends on the check.
+The tests of padded, mirrored and lazy writes became tests of batches. For a time the server did not reject segments that overlap. It does again, after sorting their ranges.
 `CommittedSectorsSurvivePowerLossAtAnyRequest` adds random batches, and no longer expects unchanged sectors to be omitted from the log.
