@@ -47,4 +47,11 @@ The history checker, 3 nodes at 250 steps a second, a load average above 100, on
 | Cut off from all hosts, one way | 2.13 s |
 | Cut off from the standby only | No failover |
 
+With `bench/faults`, 4 nodes and one run each, a lock server that died with the owner made the stall 2.72 s, and a node 3.64 s. The first boot waits half a lease for a missing voter,
+and the first admission a whole lease for a missing node. Both could count from the old owner's last answer. That was not built: no survivor knows that time for certain, because the last
+writes of the view record may be lost.
+
+Four runs of 24 overlapping faults of all kinds, in both clock modes, had 32 failovers and broke no promise. Three of them failed the rule `log`: an owner that resumes logs each write that
+it refuses as an error. The checker now expects those lines.
+
 Real arrays, NVMe and multipathd were not tested.

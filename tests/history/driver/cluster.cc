@@ -36,9 +36,9 @@ bool is_unexpected_log_line(std::string_view line) {
     return std::ranges::any_of(
         texts, [&](std::string_view text) { return line.find(text) != std::string_view::npos; });
   };
-  // The coordinator may lose the block server.
+  // The coordinator may lose the block server, and a replaced one refuses the writes that it holds.
   return contains_any({"Sanitizer", ": runtime error: ", "Z [error] ", "Z [critical] "}) &&
-         !contains_any({"cannot fence slot"});
+         !contains_any({"cannot fence slot", " was taken over by host "});
 }
 
 }  // namespace
