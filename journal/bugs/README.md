@@ -253,6 +253,7 @@ search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when 
 | 330 | [A frozen node kept a directory's old ACL](330-frozen-node-keeps-acl.md) |
 | 331 | [A late timeout keeps a directory's attributes on a frozen node](331-late-attribute-timeout.md) |
 | 332 | [Inodes that were created during an eviction counted as pinned](332-new-inodes-counted-as-pinned.md) |
+| 400 | [A stopping node stalled directory moves](400-stopping-node-stalls-moves.md) |
 
 ## Leads
 

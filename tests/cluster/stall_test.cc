@@ -49,5 +49,30 @@ TEST_F(StallTest, NodeBehindASlowLinkStallsOthersNoLongerThanADeadOne) {
   EXPECT_LE(stall, kMaxStall) << stall / 1ms << " ms";
 }
 
+TEST_F(StallTest, StoppingNodeStillFollowsADirectoryMove) {
+  write_file(get_config_path(), "lease = '60s'\n");
+  start_cluster({.node_count = 3, .lock_server_count = 1});
+  for (const char* directory : {"source/moved", "target", "other"}) {
+    fs::create_directories(get_mount(0) / directory);
+  }
+  write_file(get_mount(0) / "other/held", "");
+  const FileDescriptor moved_directory = open_file(get_mount(1) / "source/moved", O_PATH);
+  write_file(get_mount(2) / "other/held", "data");
+  pause_process("node-2");
+  // Node 1 cannot leave before this call has returned.
+  const BackgroundCall read = start_read(get_mount(1) / "other/held");
+  ASSERT_TRUE(wait_until([&] {
+    const nlohmann::json server = query_status()["lock_servers"][0];
+    return server.value("waiters", 0) > 0;
+  }));
+  signal_process("node-1", SIGTERM);
+  ASSERT_TRUE(wait_for_log("node-1", "stopping on signal"));
+
+  EXPECT_EQ(try_rename(get_mount(0) / "source/moved", get_mount(0) / "target/moved"), 0);
+  EXPECT_EQ(wait_for_result(read, 0s), kStillBlocked);
+  signal_process("node-2", SIGCONT);
+  EXPECT_TRUE(wait_for_log("node-1", "has left the cluster"));
+}
+
 }  // namespace
 }  // namespace tandemfs

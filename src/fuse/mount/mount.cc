@@ -264,6 +264,9 @@ class NodeProcess {
   Task<> leave_cluster(FileSystem& file_system) {
     file_system.get_file_locks().cancel_waits();
     for (FuseSession& session : sessions_) {
+      session.start_draining();
+    }
+    for (FuseSession& session : sessions_) {
       co_await session.get_context().handlers.join();
     }
     co_await run_with_timeout(drop_all_pages(), kPageDropTimeout);

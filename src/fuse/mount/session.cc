@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/counter.h"
 #include "fs/coherence/file_locks.h"
+#include "fuse/process/thread_files.h"
 #include "fuse/restart/kernel_mount.h"
 
 namespace tandemfs {
@@ -72,6 +73,7 @@ FuseSession::FuseSession(EventLoop& loop, FileSystem& file_system, Notifier& not
       adapter_(std::in_place, file_system, notifier, connection_, options.max_node_count) {}
 
 FuseSession::~FuseSession() {
+  drain_scope_.close();
   adapter_.reset();
   if (device_) {
     unmount();
@@ -136,7 +138,9 @@ Status FuseSession::attach_to_device(FileDescriptor device) {
 
 Task<Status> FuseSession::serve_requests() {
   const int device = device_.get();
-  link_.record_successful_start();
+  if (!std::exchange(has_served_, true)) {
+    link_.record_successful_start();
+  }
   for (const auto& [record, message] : std::exchange(inherited_requests_, {})) {
     const ReceivedRequest received{message, record};
     // The GETATTR that ends an `open` must not fail once the file exists.
@@ -174,6 +178,15 @@ Task<Status> FuseSession::serve_requests() {
   }
 }
 
+void FuseSession::start_draining() {
+  is_draining_ = true;
+  if (has_served_) {
+    drain_scope_.spawn(drain_requests());
+  }
+}
+
+Task<> FuseSession::drain_requests() { std::ignore = co_await serve_requests(); }
+
 void FuseSession::dispatch_request(const ReceivedRequest& received) {
   request_count.add();
   if (!adapter_->handle_notification(received.message)) {
@@ -182,6 +195,10 @@ void FuseSession::dispatch_request(const ReceivedRequest& received) {
 }
 
 int FuseSession::find_refusal(const Request& request) {
+  if (is_draining_ && !is_exempt_from_caller_check(request.get_message()) &&
+      !is_own_thread(request.get_thread_id())) {
+    return ENOTCONN;
+  }
   if (link_.is_predecessor_thread(request.get_header().pid) &&
       !is_exempt_from_caller_check(request.get_message())) {
     // The RENAME of DentryMover and the SETATTR of SizeChannel must not change the volume. Another

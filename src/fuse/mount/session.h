@@ -24,6 +24,9 @@ class FuseSession : boost::noncopyable {
   Task<Status> resume_mount();
   // Returns when the kernel has ended the connection.
   Task<Status> serve_requests();
+  // Follows the cancellation of serve_requests. Until the destruction, new calls get ENOTCONN, and
+  // the helper threads are served, since running calls and other nodes may wait for them.
+  void start_draining();
 
   MountContext& get_context() { return *adapter_; }
   const MountRoot& get_mount_root() const { return mount_root_; }
@@ -34,6 +37,7 @@ class FuseSession : boost::noncopyable {
   void dispatch_request(const ReceivedRequest& received);
   // Returns the error with which `request` must fail instead of running, or 0.
   int find_refusal(const Request& request);
+  Task<> drain_requests();
   Task<> serve_request(ReceivedRequest received);
 
   EventLoop& loop_;
@@ -48,7 +52,10 @@ class FuseSession : boost::noncopyable {
   std::optional<FuseAdapter> adapter_;
   std::vector<RepeatedRequest> inherited_requests_;
   CallerFilter caller_filter_;
+  bool has_served_ = false;
+  bool is_draining_ = false;
   TaskScope page_drops_;
+  TaskScope drain_scope_;
 };
 
 }  // namespace tandemfs
