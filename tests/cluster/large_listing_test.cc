@@ -123,22 +123,23 @@ TEST_F(LargeListingTest, RenameIntoAScannedDirectoryBlocksNoOtherRename) {
     EXPECT_EQ(wait_for_result(scan, 50ms), kStillBlocked);
     return scan;
   };
-  const BackgroundCall first_scan = start_blocked_scan();
-  signal_process("lock-0", SIGCONT);
-  ASSERT_EQ(wait_for_result(first_scan, 60s), 0);
-  fs::rename(mount / "tmp/file", mount / "new/file");
-  fs::rename(mount / "source/first", mount / "large/first");
+  // The first scan has only an estimate of its duration.
+  for (const std::string name : {"first", "second"}) {
+    fs::rename(mount / "tmp/file", mount / "large/file");
+    fs::rename(mount / "large/file", mount / "new/file");
 
-  const BackgroundCall scan = start_blocked_scan();
-  const BackgroundCall delayed_rename =
-      start_call([=] { return try_rename(mount / "source/second", mount / "large/second"); });
-  EXPECT_EQ(wait_for_result(delayed_rename, 100ms), kStillBlocked);
-  const BackgroundCall other_rename =
-      start_call([=] { return try_rename(mount / "new/file", mount / "tmp/file"); });
-  EXPECT_EQ(wait_for_result(other_rename), 0);
-  signal_process("lock-0", SIGCONT);
-  EXPECT_EQ(wait_for_result(scan, 60s), 0);
-  EXPECT_EQ(wait_for_result(delayed_rename, 60s), 0);
+    const BackgroundCall scan = start_blocked_scan();
+    const BackgroundCall delayed_rename =
+        start_call([=] { return try_rename(mount / "source" / name, mount / "large" / name); });
+    EXPECT_EQ(wait_for_result(delayed_rename, 100ms), kStillBlocked);
+    const BackgroundCall other_rename =
+        start_call([=] { return try_rename(mount / "new/file", mount / "tmp/file"); });
+    EXPECT_EQ(wait_for_result(other_rename), 0) << name;
+    signal_process("lock-0", SIGCONT);
+    EXPECT_EQ(wait_for_result(scan, 60s), 0);
+    EXPECT_EQ(wait_for_result(delayed_rename, 60s), 0);
+    EXPECT_EQ(wait_for_result(other_rename, 60s), 0);
+  }
 }
 
 }  // namespace

@@ -21,6 +21,10 @@ Task<Status> DirectoryHandlers::open_directory(Request& request) {
       (flags & O_NONBLOCK) != 0 && start_time > get_time()) {
     co_await sleep_until(start_time);
   }
+  if ((flags & O_NONBLOCK) != 0 && barrier_.needs_estimate(node)) {
+    const Attributes attributes = CO_TRY(co_await context_.file_system.get_attributes(inode));
+    barrier_.estimate_scan(node, attributes.is_large_directory);
+  }
   if (const Instant start_time =
           (flags & O_NONBLOCK) != 0 ? barrier_.announce_scan(node) : Instant::min();
       start_time != Instant::min()) {

@@ -12,6 +12,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kMinSlowScanDuration = milliseconds(20);
+// For the first scan of a directory with index pages.
+constexpr Duration kLargeScanEstimate = milliseconds(60);
 constexpr Duration kMaxRenameAge = std::chrono::seconds(5);
 // About 30 renames that are queued for the mutex, with a flush of 1 ms.
 constexpr Duration kMaxDrainDuration = milliseconds(50);
@@ -23,21 +25,41 @@ Counter delayed_rename_count("fuse.renames_delayed_by_listings");
 
 }  // namespace
 
-bool ListingBarrier::Directory::has_recent_rename() const {
-  return get_time() < last_rename_time + kMaxRenameAge;
+bool ListingBarrier::Directory::needs_barrier() const {
+  return scan_duration >= kMinSlowScanDuration && get_time() < last_rename_time + kMaxRenameAge;
 }
 
 void ListingBarrier::record_rename(NodeId source_parent, NodeId target_parent) {
   for (const NodeId parent : {source_parent, target_parent}) {
+    recent_renames_[parent % recent_renames_.size()] = {parent, get_time()};
     if (const auto found = directories_.find(parent); found != directories_.end()) {
       found->second.last_rename_time = get_time();
     }
   }
 }
 
+bool ListingBarrier::needs_estimate(NodeId directory) const {
+  const Rename& rename = recent_renames_[directory % recent_renames_.size()];
+  return rename.parent == directory && get_time() < rename.time + kMaxRenameAge &&
+         !directories_.contains(directory);
+}
+
+void ListingBarrier::estimate_scan(NodeId directory, bool is_large) {
+  Directory& state = find_or_add_directory(directory);
+  state.scan_duration = is_large ? kLargeScanEstimate : Duration();
+  state.last_rename_time = get_time();
+}
+
+ListingBarrier::Directory& ListingBarrier::find_or_add_directory(NodeId directory) {
+  if (directories_.size() >= kMaxDirectoryCount && !directories_.contains(directory)) {
+    directories_.clear();
+  }
+  return directories_[directory];
+}
+
 Instant ListingBarrier::announce_scan(NodeId directory) {
   const auto found = directories_.find(directory);
-  if (found == directories_.end() || !found->second.has_recent_rename() || is_closed(directory)) {
+  if (found == directories_.end() || !found->second.needs_barrier() || is_closed(directory)) {
     return Instant::min();
   }
   const Instant start_time =
@@ -48,20 +70,16 @@ Instant ListingBarrier::announce_scan(NodeId directory) {
 
 Task<Status> ListingBarrier::run_scan(NodeId directory, Task<Status> scan) {
   if (const auto found = directories_.find(directory);
-      found != directories_.end() && found->second.has_recent_rename()) {
+      found != directories_.end() && found->second.needs_barrier()) {
     close_until(directory, Instant::max());
   }
   const Instant start_time = get_time();
   Status status = co_await scan;
-  if (const Duration duration = get_time() - start_time; duration >= kMinSlowScanDuration) {
-    if (directories_.size() >= kMaxDirectoryCount && !directories_.contains(directory)) {
-      directories_.clear();
-    }
-    Directory& state = directories_[directory];
+  if (const Duration duration = get_time() - start_time;
+      duration >= kMinSlowScanDuration || directories_.contains(directory)) {
+    Directory& state = find_or_add_directory(directory);
     state.scan_duration = duration;
     state.opening_time = Instant::min();
-  } else {
-    directories_.erase(directory);
   }
   scan_ended_.notify_all();
   co_return status;

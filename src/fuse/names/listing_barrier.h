@@ -7,6 +7,7 @@
 // This changes only when calls run. A rename that passes the barrier stalls the mount until the
 // scan ends. See journal/listing-convoy.md.
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/result.h"
@@ -19,6 +20,9 @@ class ListingBarrier {
  public:
   void record_rename(NodeId source_parent, NodeId target_parent);
 
+  // Whether a recent parent of a rename has no known scan duration. Then call estimate_scan.
+  bool needs_estimate(NodeId directory) const;
+  void estimate_scan(NodeId directory, bool is_large);
   // For opendir(3). Closes the barrier if a slow scan is likely to meet a rename, and returns when
   // the renames that have passed it should have ended.
   Instant announce_scan(NodeId directory);
@@ -30,11 +34,11 @@ class ListingBarrier {
   Task<> delay_rename(pid_t thread_id, NodeId directory);
 
  private:
-  // A directory whose last scan was slow.
+  // A directory that has had a slow scan or an estimate.
   struct Directory {
     // A walk through an ancestor looks like one to a parent, so only a recent parent gets a
     // barrier.
-    bool has_recent_rename() const;
+    bool needs_barrier() const;
 
     Duration scan_duration{};
     Instant last_rename_time = Instant::min();
@@ -42,9 +46,16 @@ class ListingBarrier {
     uint64_t closure_id = 0;
   };
 
+  struct Rename {
+    NodeId parent = 0;
+    Instant time = Instant::min();
+  };
+
+  Directory& find_or_add_directory(NodeId directory);
   void close_until(NodeId directory, Instant opening_time);
 
   boost::unordered_flat_map<NodeId, Directory> directories_;
+  std::array<Rename, 64> recent_renames_;  // Direct-mapped by parent.
   uint64_t last_closure_id_ = 0;
   WaitQueue scan_ended_;
 };
