@@ -34,12 +34,13 @@ class FakeKernel final : public KernelFile {
   }
 
   // One write call, which the kernel splits into `request_count` requests with `text` in each.
-  Task<> append_text(std::string text, size_t request_count) {
+  Task<> append_text(std::string text, size_t request_count, Duration request_interval = {}) {
     const Credentials caller;
     call_byte_count_ = text.size() * request_count;
     for (size_t index = 0; index < request_count; ++index) {
       EXPECT_TRUE(co_await file_system_.write(caller, inode_, std::nullopt, as_byte_span(text),
                                               {.kernel_inode_id = 1}));
+      co_await sleep_for(request_interval);
     }
     call_byte_count_.reset();
     call_ended_.notify_all();
@@ -194,6 +195,29 @@ TEST_F(SharedAppendTest, WholeCallDoesNotFallWithinASplitCall) {
   for (size_t offset = 0; offset < content.size(); offset += 3) {
     ASSERT_EQ(content.substr(offset, 3), std::string(3, content[offset])) << "offset " << offset;
   }
+}
+
+TEST_F(SharedAppendTest, WholeCallWaitsForASplitCallThatBeganWhileNoOtherNodeHadTheFileOpen) {
+  size_t finished_count = 0;
+  const auto append_alone = [&]() -> Task<> {
+    uint64_t kernel_size = 0;
+    FakeKernel kernel(get_node(0), inode, kernel_size);
+    co_await kernel.append_text("a", /*request_count=*/1);  // Sets kInodeFlagLockedAppends.
+    co_await kernel.append_text("b", /*request_count=*/2, /*request_interval=*/1s);
+    ++finished_count;
+  };
+  const auto append_later = [&]() -> Task<> {
+    co_await sleep_for(500ms);
+    uint64_t kernel_size = 0;
+    FakeKernel kernel(get_node(1), inode, kernel_size);
+    co_await kernel.verify_size();
+    co_await kernel.append_text("c", /*request_count=*/1);
+    ++finished_count;
+  };
+  cluster.spawn_client(0, append_alone());
+  cluster.spawn_client(1, append_later());
+  ASSERT_TRUE(simulator.run_until([&] { return finished_count == 2; }));
+  EXPECT_EQ(read_path(0, root, "file"), "abbc");
 }
 
 }  // namespace
