@@ -41,16 +41,21 @@ constexpr size_t kMaxMergesPerScan = 32768;
 class DirectoryListings::Scan {
  public:
   Scan(DirectoryListings& listings, InodeId directory)
-      : listings_(listings), directory_(directory) {
-    scope_.spawn_inline(run());
+      : listings_(listings), directory_(directory) {}
+
+  // Only before the scan has begun to read.
+  void add_reader() {
+    if (++reader_count_ == 1) {
+      scope_.spawn_inline(run());
+    }
   }
 
-  Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) {
+  Task<Result<Bytes>> read_packed_entries(uint64_t cookie) {
     while (!outcome_) {
       co_await progress_.wait();
     }
     CO_TRY(*outcome_);
-    co_return spool_.read_entries(cookie, max_count);
+    co_return spool_.read_packed_entries(cookie);
   }
 
  private:
@@ -71,6 +76,10 @@ class DirectoryListings::Scan {
       co_await queue.scan_ended.wait();
     }
     is_running = true;
+    if (const Duration duration = listings_.pacer_.get_gathering_duration(directory_);
+        duration > Duration::zero()) {
+      co_await sleep_for(duration);
+    }
     queue.next_scan.reset();
     scan_count.add();
     outcome_ = co_await listings_.runner_.run_in_session<DirectoryContext>(
@@ -105,7 +114,7 @@ class DirectoryListings::Scan {
       CO_TRY(co_await scan_buckets(session, inode, root));
       if (root.is_shared() && spool_.get_entry_count() <= kMaxPacedEntryCount &&
           !session.node.options.optimizations.disables_listing_pacing) {
-        listings_.pacer_.record_scan(directory_, start_time);
+        listings_.pacer_.record_scan(directory_, start_time, reader_count_);
       }
     }
     co_return {};
@@ -159,6 +168,7 @@ class DirectoryListings::Scan {
 
   DirectoryListings& listings_;
   InodeId directory_;
+  size_t reader_count_ = 0;
   EntrySpool spool_;
   std::vector<uint64_t> file_numbers_;  // For the prefetcher.
   uint64_t next_hash_ = 0;
@@ -172,12 +182,12 @@ class DirectoryListings::Listing final : public DirectoryListing {
   Listing(DirectoryListings& listings, InodeId directory)
       : listings_(listings), directory_(directory) {}
 
-  Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count) override {
+  Task<Result<Bytes>> read_packed_entries(uint64_t cookie) override {
     if (cookie == 0 || !scan_) {
       scan_.reset();
       scan_ = listings_.request_scan(directory_);
     }
-    return scan_->read_entries(cookie, max_count);
+    return scan_->read_packed_entries(cookie);
   }
 
  private:
@@ -191,16 +201,12 @@ std::unique_ptr<DirectoryListing> DirectoryListings::open_listing(InodeId direct
 }
 
 std::shared_ptr<DirectoryListings::Scan> DirectoryListings::request_scan(InodeId directory) {
-  const auto queue = queues_.find(directory);
-  if (queue == queues_.end()) {
-    return std::make_shared<Scan>(*this, directory);
-  }
-  std::shared_ptr<Scan> scan = queue->second.next_scan.lock();
+  std::weak_ptr<Scan>& next_scan = queues_[directory].next_scan;
+  std::shared_ptr<Scan> scan = next_scan.lock();
   if (!scan) {
-    CHECK(queue->second.has_running_scan);
-    scan = std::make_shared<Scan>(*this, directory);
-    queue->second.next_scan = scan;
+    next_scan = scan = std::make_shared<Scan>(*this, directory);
   }
+  scan->add_reader();
   return scan;
 }
 

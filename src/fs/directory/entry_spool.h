@@ -13,8 +13,8 @@ class EntrySpool {
   Status append_entry(std::string_view name, uint64_t inode_number, uint8_t type,
                       uint64_t min_cookie);
 
-  // Returns up to `max_count` entries whose cookies exceed `cookie`.
-  Result<std::vector<ListedEntry>> read_entries(uint64_t cookie, size_t max_count);
+  // Returns at most SpooledBytes::kSlotBytes of the entries whose cookies exceed `cookie`.
+  Result<Bytes> read_packed_entries(uint64_t cookie);
 
   uint64_t get_last_cookie() const { return last_cookie_; }
   uint64_t get_entry_count() const { return entry_count_; }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "fs/types.h"
 #include "runtime/task.h"
@@ -14,10 +15,12 @@ class DirectoryListing {
  public:
   virtual ~DirectoryListing() = default;
 
-  // Returns up to `max_count` entries that follow `cookie`, and none at the end. Cookie 0 starts
-  // a new pass. Any earlier cookie may be given again. One call may be in progress at a time.
-  virtual Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie,
-                                                              size_t max_count) = 0;
+  // Returns some of the entries that directly follow `cookie`, as in packed_entries.h, and none at
+  // the end. Cookie 0 starts a new pass. Any earlier cookie may be given again. One call may be in
+  // progress at a time.
+  virtual Task<Result<Bytes>> read_packed_entries(uint64_t cookie) = 0;
+  // The same for `max_count` entries, or all that remain.
+  Task<Result<std::vector<ListedEntry>>> read_entries(uint64_t cookie, size_t max_count);
 };
 
 }  // namespace tandemfs
