@@ -32,8 +32,25 @@ ancestor, so a barrier at a domain's directory would stop the deliveries to all 
 | The same if another node delivers into the listed directory | 408; 292 | 346; 255 |
 | Into the listed directory, which is listed without pause | 10; 12 | 9; 7 |
 
-A stall remains for a directory's first slow scan, a scan without `opendir`, a rename that is queued for longer than that wait, and a directory whose attributes the kernel has cached.
+A first scan has no duration yet. If its directory was a recent parent, `opendir` reads the attributes, and assumes 60 ms for one with index pages.
+
+A stall remains for a scan without `opendir`, and a rename that is queued for longer than that wait.
 Writers into the listed directory on the same mount still wait for each scan. `LargeListingTest.RenameIntoAScannedDirectoryBlocksNoOtherRename` fails without the barrier.
+
+## The listing mount's own writers
+
+They wait for as long as the first READDIR holds the directory's lock, which is the scan and the copy for a restart. That copy and each reply decoded every entry
+into a string, and a reply decoded 2.5 times as many as it sent. The entries now stay packed. The node's CPU seconds for 1 million entries, in the last two of three
+listings on a loaded machine, were 0.31 and 0.33 before and 0.24 and 0.31 after for the first READDIR, and 0.12 and 0.13 before and 0.03 and 0.05 after for all others.
+
+No way to end that wait was found:
+
+| Option | Why not |
+| --- | --- |
+| Return early from READDIR | A reply without an entry ends the stream, and the kernel refuses the error codes that restart a call. glibc 2.37 no longer skips an entry with inode number 0 |
+| Give the writers another kernel inode of the directory | The kernel then unhashes the old dentry, which detaches mounts below it and breaks `getcwd` |
+| Scan in OPENDIR, and apply the events of a watch in READDIR | Events have no inode number and no order between nodes. With both it would be exact, at the cost of a message from each writer; not built |
+| Return a few entries each millisecond during the scan | [8ce94b6 did](listings.md#the-listing-mounts-own-deliveries). It needs each early entry's link count, and a reconciliation after a fence or a restart |
 
 ## The reverted design
 
