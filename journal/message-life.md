@@ -37,13 +37,13 @@ samples of nodes and generator, sends 14%, and all transactions 5 to 6%. **So th
 1. **Passes share scans.** The eight consumers of a node each scanned the directory. All that begin during a scan now share the next. This is the gain of the last row, where the
    other two change no count. The first of the readers that the pacer releases together still got a scan of its own, so a scan of such a directory now waits a quarter of its
    last duration for the others.
-2. **An idle holder answers a probe by returning the root.** glibc's `opendir` ends with an `fstat`, which in a shared period probes every node that has the root. The
+2. **Reverted: an idle holder answers a probe by returning the root.** glibc's `opendir` ends with an `fstat`, which in a shared period probes every node that has the root. The
    100 to 250 busiest mailboxes are in one, and take half of the messages. The guess was 20 probes or more for each message, and a large gain. There were 13, which share
    wake-ups on a saturated node. Probes fell to a quarter and lock requests rose by one.
 3. **A busy node hands a delivered file over with its next record.** Home writes of their own fell from 2.8 to 2.2 for each message.
 
 2 and 3 together save a tenth of the sends, and **no measurable time**: each of their three runs was slower than the run before it, by 2 to 11%, while the host's speed rose.
-They stay because packets bound a cluster of [separate machines](separate-machines.md), where they are not measured.
+2 adds a round trip to a call, so it was moved to `experiments/idle_root_release`. It may gain on [separate machines](separate-machines.md), where packets are the limit.
 
 One more cliff appeared after a restart of the lock servers. They then have no page of an empty bucket, so no length query could skip it: 77 snapshots and as many
 reads for each message, for good. A repeated scan now gives such a page to its server. The effect of that fix by itself is not measured.

@@ -17,12 +17,6 @@ Task<CollectedChanges> NodeLockTable::collect_changes(ResourceId resource, int64
 void NodeLockTable::handle_probe(ResourceId resource, uint64_t probe_id) {
   // Otherwise it crossed a release, which the server takes as the answer.
   if (LockEntry* entry = find_entry(resource); entry != nullptr && covers_value(entry->mode)) {
-    // A node that has changed nothing since its last report would otherwise be probed by every
-    // stat. One more request costs less; see journal/mailbox-locks.md.
-    if (entry->guard_count == 0 && entry->unreported_changes.change_count == 0 &&
-        !entry->is_reporting_changes) {
-      entry->return_when_idle();
-    }
     entry->probe_id = probe_id;
     start_change_report(*entry);
   }

@@ -106,13 +106,10 @@ void Prefetcher::record_path_step(uint64_t name_hash, uint64_t root_address) {
   const ResourceId root = make_resource(ResourceClass::kRoot, root_address);
   if (!session_.hints.is_path_step(name_hash)) {
     session_.hints.add_path_step(name_hash);
-  } else if (session_.locks->get_cached_mode(root) == LockMode::kNone) {
+  } else if (session_.locks->get_cached_mode(root) == LockMode::kNone &&
+             !session_.hints.is_shared(root_address)) {
     prefetched_root_count.add();
-    if (session_.hints.is_shared(root_address)) {
-      session_.locks->prefetch(root, LockMode::kShared);
-    } else {
-      session_.locks->prefetch_for_update(root);
-    }
+    session_.locks->prefetch_for_update(root);
   }
 }
 

@@ -50,16 +50,6 @@ TEST_F(ChangeSummaryTest, QueryCountsEachChangeOnceAndRevokesNothing) {
   EXPECT_EQ(revocations.get_value(), 0);
 }
 
-TEST_F(ChangeSummaryTest, IdleHolderReleasesItsLockOnceItHasNothingToReport) {
-  record_change(200);
-  writer_->release();
-  EXPECT_EQ(collect_changes().summary.change_count, 1);
-  EXPECT_EQ(cluster_.get_mode(1, kResource), kShared);
-  EXPECT_EQ(collect_changes().summary.change_count, 1);
-  EXPECT_EQ(cluster_.get_mode(1, kResource), LockMode::kNone);
-  EXPECT_EQ(cluster_.get_mode(0, kResource), kShared);
-}
-
 TEST_F(ChangeSummaryTest, RevokedHolderSendsItsChanges) {
   record_change(200);
   reader_->release();
