@@ -43,3 +43,9 @@ So a node gains about 5% and the lock servers about 15%. The block server's gain
 
 - `gnutls_record_get_max_size` returns the limit for receiving, and no function returns the peer's. A test with a limit of 512 bytes found that. The server therefore declines both extensions that shorten records.
 - The same override in the client made every handshake fail. It is not needed there, because the client connects only to these servers.
+
+## Other checks
+
+- `openssl s_client` completed a retried handshake, a key update with a request, and an exchange with padded records and with `-maxfraglen 512`.
+- The tests pass with `GNUTLS_CPUID_OVERRIDE` set to 0x1, 0x2, 0x4 and 0xa, which select other implementations of the in-place encryption.
+- Writing and reading 1,000 MiB took the writer 0.87 to 0.95 s of user time against 0.85 to 0.92, the reader 0.62 to 0.75 against 0.67 to 0.85, and the block server 2.55 to 2.67 against 2.69 to 2.87.

@@ -72,6 +72,21 @@ Unbound, `cluster up` still binds the nodes to 22 CPUs and the servers to 10:
 
 Every variant that saves packets with a timer in the node pays for it with the timer. A yield saves as many and needs none.
 
+### The yields as built
+
+With the new placement, and each variant on its own CPUs at the same time. Other work took about half of the machine. Three or four rounds; bound, each CPU had a cgroup of its own.
+
+| | Bound: node, µs | Its sends | Deliveries/s of a node | Unbound: node, µs | Its polls |
+| --- | --- | --- | --- | --- | --- |
+| No yield | 540 to 560 | 3.1 | 257 to 301 | 691 to 719 | 14 |
+| **4 yields** | 529 to 538 | 2.6 | 242 to 272 | 698 to 741 | 21 |
+| They end after one of under 6 µs | 531 to 537 | 2.6 | 242 to 275 | 712 to 734 | 16 |
+
+So on a loaded machine the yields save 4% bound, and cost up to 2% unbound. They also give CPU time to the other work: the yielding nodes delivered 7% less in this run, and 2% more in another.
+
+Ending them at the first poll without events saved 4% unbound and lost 2% bound. The rule in the last row was meant to get both, and saved only polls, so neither was kept.
+Level-triggered polling of the FUSE device, without the read that fails with EAGAIN, changed a node's time by -6 to +2% unbound.
+
 ## Decisions
 
 - **Yields replace the timed hold** of [send-batching.md](send-batching.md). They save a node an eighth of its time when its callers share its CPU, and the hold gained nothing with `continuous`.
