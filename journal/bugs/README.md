@@ -4,13 +4,9 @@ One entry for each bug of f7b7a14 and later. A number is only an identifier. [co
 [dovecot-dbox.md](dovecot-dbox.md) traces a loss of mail on mdbox to Dovecot. [final-check.md](final-check.md) has the check after the last fix,
 and [verdict-review.md](verdict-review.md) that of the cases that became [limits](../../docs/posix.md#limits).
 
-## Open, wholly or in part
+## Open
 
-The [README](../../README.md#known-issues) says what remains of each, worst first. Each has an expected failure:
-search `tests/` for `_BUG(` and its number. `ctest` reports one as skipped when the bug shows.
-
-| Bug | Entry |
-| --- | --- |
+None. An open bug has a line in the [README](../../README.md#known-issues) and an expected failure (`tests/known_bugs/known_bug.h`), which `ctest` reports as skipped when the bug shows.
 
 ## Fixed, refused or settled as a limit
 
