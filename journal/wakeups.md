@@ -96,3 +96,17 @@ Level-triggered polling of the FUSE device, without the read that fails with EAG
   Both are the set-up of an oversubscribed machine, and no gain for a deployment. `tandemfs mount` keeps the normal policy, because on a busy server each request would wait for the end of another thread's time slice.
 - **No server pauses.** They gain 2 to 12%, partly by sparing the sender an interrupt that only loopback has, and add about 0.1 ms to each round trip in the serial section of a single mount.
 - **No io_uring for FUSE replies.** It would save a system call of 0.27 µs for each request and none of the switches, because a node seldom has two replies at once. FUSE over io_uring is off in the test kernels.
+
+## Counts
+
+Callgrind, as in `bench/counts` but on 4 nodes and 20,000 entries, without profile-guided optimization, with 22 requests for a delivery:
+
+| | Instructions | Allocations |
+| --- | --- | --- |
+| 3b58e75 | 275,000 | 64 |
+| [Our own TLS records](tls-records.md) | 259,000 | 38 |
+| Write-back keeps its inline storage, which Boost's `shrink_to_fit` gave up; bitmaps are counted in place | 253,000 | 30 |
+| e359741, with other changes | 236,000 | 24 |
+| Budget | 100,000 | 30 |
+
+Each count of allocations includes 2 to 4 for reading the counters. AES-GCM and the checksums alone take about 45,000 instructions.
