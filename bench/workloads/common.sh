@@ -7,9 +7,7 @@
 # GENERATOR is the program that runs the benchmark, so that two builds can get the same load.
 #
 # Two settings model separate machines. With SERVER_CPU_COUNT, the servers get that many CPUs, and
-# each node is bound to one of the others, together with the generator's threads for its mounts. With
-# SERVER_CPU_COUNT=0, the nodes are bound to all CPUs in turn, and the servers run on any, with the
-# priority SERVER_NICE.
+# each node is bound to one of the others, together with the generator's threads for its mounts.
 # CPU_CGROUP is the directory of a CPU cgroup for all processes. Outside one, the scheduler gives
 # each daemon's session, and the whole generator, equal shares.
 
@@ -39,10 +37,9 @@ trap 'stop_cluster; rm -rf --one-file-system "$work_directory"' EXIT
 
 # Sets `cpu_options` for run_bench.
 bind_processes() {
-  local pid_file mount node cpus=() server_cpu_count=$((SERVER_CPU_COUNT > 0 ? SERVER_CPU_COUNT : $(nproc)))
+  local pid_file mount node cpus=()
   for pid_file in "$cluster"/run/{block,lock-*}.pid; do
-    taskset --all-tasks --cpu-list --pid "0-$((server_cpu_count - 1))" "$(<"$pid_file")"
-    find "/proc/$(<"$pid_file")/task" -mindepth 1 -maxdepth 1 -printf '%f\n' | xargs renice -n "${SERVER_NICE:-0}"
+    taskset --all-tasks --cpu-list --pid "0-$((SERVER_CPU_COUNT - 1))" "$(<"$pid_file")"
   done
   for mount in ${mounts//,/ }; do
     node=${mount##*/} node=${node%.*}
