@@ -166,3 +166,16 @@ journal record each, probably because the root is held exclusively while they re
 Splitting a contended bucket with its siblings assumes that the waits spread evenly. Renames that race onto 16 names
 break that, and `RenamesRaceOntoFewNamesAndTheLosersSpaceReturns` failed in one of two runs: every loser was freed, but
 8 nodes left up to 19 MB of directory pages, against 13 MB before. An overwrite now splits only its own bucket.
+
+## A root that is full before anyone has waited
+
+A change of the lock shards' order made `RootThatFillsInItsFirstTurnsBecomesParallelToo` fail, and 5 of 16 other seeds delivered nothing in their first second either. The test had passed by luck.
+A trace of the grants showed the same start in them: one node got the root of `tmp/` unopposed and filled it. Each later node then used its turn for 16 creates, each of which fetched its inode's
+lock, found the page full and restarted. Their splits joined the end of a queue of 63 turns of 50 ms. A change that finds the root full behind a long queue now hands its guard to the two-level split.
+
+| `simulate-deliveries --mounts-per-node 16`, deliveries in the first second | Seeds 4, 7, 13, 14, 15 | Seeds 6, 8, 10, 16 |
+| --- | --- | --- |
+| Before | 0 each | 11; 4; 146; 437 |
+| Now | 6,976; 7,331; 6,571; 5,708; 6,977 | The same |
+
+**Open.** The second column has a longest delivery of 1.9 s. In seed 8, one node held the root of `new/` for 0.65 s, probably while its renames waited for the few buckets of `tmp/`.

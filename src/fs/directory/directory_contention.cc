@@ -341,6 +341,18 @@ bool schedule_contention_split(const Directory& directory, DirectoryView& bucket
   return true;
 }
 
+void split_full_root_before_its_queue(const Directory& directory) {
+  Transaction& transaction = directory.get_transaction();
+  DirectoryContext& session = directory.get_session();
+  const ResourceId resource = directory.get_root_resource();
+  const uint32_t writer_count = transaction.get_guard(resource).get_waiting_writer_count();
+  if (is_long_root_queue(session, writer_count) &&
+      !session.node.options.optimizations.disables_contention_split) {
+    session.scope.spawn(split_contended_root(session, directory.inode.id,
+                                             transaction.take_guard(resource), writer_count));
+  }
+}
+
 void schedule_root_split(const Directory& directory, const DirectoryView& root,
                          uint32_t writer_count) {
   const DirectoryContext& session = directory.get_session();

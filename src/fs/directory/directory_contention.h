@@ -17,4 +17,8 @@ bool schedule_contention_split(const Directory& directory, DirectoryView& bucket
 void schedule_root_split(const Directory& directory, const DirectoryView& root,
                          uint32_t writer_count);
 
+// For a full root without children. Behind a long queue, passes the transaction's guard of it to a
+// split, which would otherwise wait for a turn of each node. The transaction must then restart.
+void split_full_root_before_its_queue(const Directory& directory);
+
 }  // namespace tandemfs

@@ -45,6 +45,9 @@ Status set_directory_entry(const Directory& directory, HashedName name,
   const size_t entry_bytes = DirectoryEntry::kHeaderBytes + name.text.size();
   const size_t added_bytes = position.entry ? 0 : entry_bytes;
   if (bucket.items.size() + added_bytes > DirectoryPage::kCapacity) {
+    if (bucket.role == DirectoryRole::kRoot) {
+      split_full_root_before_its_queue(directory);
+    }
     return transaction.restart_after([&session, id, hash, name_bytes = name.text.size()] {
       return split_full_bucket(session, id, hash, name_bytes);
     });

@@ -59,9 +59,14 @@ TEST_F(LegacyChecksumTest, SmallFileIsVerifiedAsAWholeWithOneRead) {
   mount_all_nodes();
   get_attributes(0, small_file);
   wait_for_checkpoint();
-  const uint64_t read_count = cluster.get_disk().get_statistics().read_count;
-  EXPECT_EQ(read(0, small_file, 5000, 10), small_content.substr(5000, 10));
-  EXPECT_EQ(cluster.get_disk().get_statistics().read_count, read_count + 1);
+  // A periodic read of another process can fall into one of these calls.
+  std::vector<uint64_t> read_counts;
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    const uint64_t initial_count = cluster.get_disk().get_statistics().read_count;
+    EXPECT_EQ(read(0, small_file, 5000, 10), small_content.substr(5000, 10));
+    read_counts.push_back(cluster.get_disk().get_statistics().read_count - initial_count);
+  }
+  EXPECT_THAT(read_counts, testing::Contains(1).Times(testing::Ge(4)));
   for (uint64_t offset = 0; offset < small_content.size(); offset += 1000) {
     EXPECT_EQ(read(1, small_file, offset, 1000), small_content.substr(offset, 1000));
   }
