@@ -55,3 +55,35 @@ Commit f902b12, bound, one run each. All deliveries were verified, and steal tim
 - **There is no long tail:** 1.4% of the time. The first nodes to finish, 1 s early, are among the 16 that share a CPU with one other node and not two. They waited 1.4 ms for their node, and the last ones 2.7.
 - **Wrong guesses.** The large directory's cache misses cost nothing that the table can show: the lock servers hold all its buckets, and it is only 7% slower than the small one. The kernel's locks cost nothing
   with one thread for each mount. With two, the rate is the same (27,796), and the second thread only waits. An even 72 nodes on the 24 CPUs made 26,980.
+
+## The second table
+
+The same job with 400 deliveries on each mount into 50,000 entries, two commits after f8701a5, beside the first table's run. Between them lie the end of a lock convoy in the block server's cache, even lock shards,
+and the removal of the kernel's cache of directory attributes, which gave wrong answers. One run each. The second had 4% steal time, and its changed functions lacked their compiler profile.
+
+| | f902b12 | Later |
+| --- | --- | --- |
+| Deliveries/s | 26,809 | 24,566 |
+| Half; 90%; all of the nodes had finished, s | 9.24; 9.47; 9.57 | 8.03; 8.29; 8.36 |
+| p50 and p99, ms | 17.2; 36.4 | 18.4; 40.4 |
+| FUSE requests | 16.3 | 22.0 |
+| **Mean latency, ms** | **17.84** | **19.16** |
+| Computing: generator; node | 0.17; 0.43 | 0.21; 0.53 |
+| The generator waits for a CPU, and a request for its node | 3.17 | 4.86 |
+| Cluster locks; of that, revocations | 2.47; 0.69 | 2.67; 0.57 |
+| Three journal writes: in the block server; in sockets and run queues; before their start | 9.11; 2.35; 0.09 | 7.19; 2.39; 1.27 |
+| The three lock servers, busy % | 63, 46, 56 | 50, 47, 49 |
+| CPUs idle, % | 29 | 24 |
+
+The lock servers had 26, 15 and 23 of the 64 shards, by rendezvous hashing. They now have 22, 21 and 21, which lowers the busiest one's share of the work from 38% to 34%.
+
+On the same commit, `HOST_NAMES=1 DURATION=15 bench/targets headline` offered 40,000 a second to 2 million entries. It delivered and verified 32,448 a second, so **the target is missed**, and the queue grew to 7 s.
+A node needed 94 MiB and a lock server 191 MiB.
+
+## What stands in the way
+
+- **The nodes' CPU time.** A node and its generator take 740 µs. With three nodes on a CPU, 40,000 a second allow 533. [An even placement](benchmark-set-up.md#an-even-share-of-the-cpus) was slower.
+  Six more FUSE requests came with 140 µs. Of the rest, 145 µs are the price of one host name.
+- **Two lock round trips for names without a host part.** No protocol avoids them, and they cost by the packet. Counters by the state of each lock showed where the 0.2 to 0.4 further round trips come from: three quarters of the
+  revocations are of buckets of `tmp/`, which split only while 6% of their changes wait, and 0.1 are index pages after a stale hint. By arithmetic, halving either saves at most 2% of the CPU time, so neither was changed.
+- **The block server,** where a durable write still took 2.4 ms, with disk commits of 1 ms.
