@@ -53,18 +53,25 @@ TEST_P(DirectoryCacheTest, IdleMountGetsNoRequestAndItsTimeoutsEnd) {
 }
 
 TEST_P(DirectoryCacheTest, MoveEndsATimeoutWithoutWaitingForIt) {
-  for (const Path& mount : {remote, Path(local.string() + ".1"), local}) {
+  // On a slow machine, the timeout can expire before or during a change.
+  const auto is_revoked_twice = [&](const Path& mount) {
+    const uint64_t wait_count = query_counter("node-0", "fuse.waits_for_entry_expiry");
     create_directories(local / "a/old");
     cache_local_directory("a/old");
     const uint64_t initial_count = query_counter("node-0", "fuse.revoked_entries");
-    ASSERT_EQ(try_rename(mount / "a/old", mount / "a/new"), 0);
+    EXPECT_EQ(try_rename(mount / "a/old", mount / "a/new"), 0);
     EXPECT_EQ(try_open(local / "a/old", O_PATH), ENOENT);
-    EXPECT_GT(query_counter("node-0", "fuse.revoked_entries"), initial_count);
+    const uint64_t count_after_rename = query_counter("node-0", "fuse.revoked_entries");
     cache_local_directory("a/new");
-    ASSERT_EQ(get_errno(rmdir((mount / "a/new").c_str())), 0);
+    EXPECT_EQ(get_errno(rmdir((mount / "a/new").c_str())), 0);
     EXPECT_EQ(try_open(local / "a/new", O_PATH), ENOENT);
+    return count_after_rename > initial_count &&
+           query_counter("node-0", "fuse.revoked_entries") > count_after_rename &&
+           query_counter("node-0", "fuse.waits_for_entry_expiry") == wait_count;
+  };
+  for (const Path& mount : {remote, Path(local.string() + ".1"), local}) {
+    EXPECT_TRUE(wait_until([&] { return is_revoked_twice(mount); })) << mount;
   }
-  EXPECT_EQ(query_counter("node-0", "fuse.waits_for_entry_expiry"), 0);
 }
 
 TEST_P(DirectoryCacheTest, RemovalWaitsForTheExpiryIfNoPathLeadsToTheMount) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fuse/process/blocking_call.h"
 #include "fuse/process/thread_files.h"
 
 namespace tandemfs {
@@ -13,10 +14,23 @@ constexpr Duration kThreadTimeout = std::chrono::seconds(2);
 // Far more CPU time than a thread needs from a reply to its next use of a dentry. A virtual machine
 // can count the time for which its processor is descheduled.
 constexpr uint64_t kMaxStepTimeNs = 200'000'000;
+constexpr ptrdiff_t kMaxThreadCount = 16;
 
-bool is_runnable_or_in_request(pid_t thread_id) {
-  return find_status_value(read_thread_file(thread_id, "status"), "State").starts_with('R') ||
-         read_thread_file(thread_id, "stack").find(" fuse_") != std::string::npos;
+std::counting_semaphore<> thread_slots(kMaxThreadCount);
+
+// That file waits for an execve of the thread, which can wait for a reply of this process.
+bool is_in_fuse(pid_t thread_id) {
+  return read_thread_file(thread_id, "stack").find(" fuse_") != std::string::npos;
+}
+
+Task<bool> is_runnable_or_in_request(pid_t thread_id, Instant deadline) {
+  if (find_status_value(read_thread_file(thread_id, "status"), "State").starts_with('R')) {
+    co_return true;
+  }
+  auto inspect = std::bind_front(is_in_fuse, thread_id);
+  const std::optional<bool> result =
+      co_await run_blocking_call(thread_slots, deadline, std::move(inspect));
+  co_return result.value_or(true);
 }
 
 }  // namespace
@@ -70,8 +84,11 @@ Task<> WalkBarrier::wait_for_threads(Parents parents) {
   }
   const Instant deadline = get_time() + kThreadTimeout;
   for (const auto& [thread_id, end_time_ns] : threads) {
-    while (is_in_parent(thread_id) && is_runnable_or_in_request(thread_id) &&
-           read_cpu_time_ns(thread_id) < end_time_ns && get_time() < deadline) {
+    while (is_in_parent(thread_id) && read_cpu_time_ns(thread_id) < end_time_ns &&
+           get_time() < deadline) {
+      if (!co_await is_runnable_or_in_request(thread_id, deadline)) {
+        break;
+      }
       co_await sleep_for(kPollInterval);
     }
     if (is_in_parent(thread_id)) {

@@ -21,9 +21,10 @@ namespace {
 
 constexpr Duration kFirstPollInterval = std::chrono::microseconds(50);
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(2);
-constexpr uint64_t kSamplePeriodNs = 100'000;
-constexpr int kSampleTimeoutMs = 2;
-constexpr Duration kInspectionTimeout = std::chrono::milliseconds(100);
+constexpr uint64_t kSamplePeriodNs = 250'000;
+constexpr int kSampleTimeoutMs = 10;
+// A later result is discarded, and the machine's first perf_event_open can be slow.
+constexpr Duration kInspectionTimeout = std::chrono::seconds(5);
 constexpr ptrdiff_t kMaxThreadCount = 16;
 
 std::counting_semaphore<> thread_slots(kMaxThreadCount);
