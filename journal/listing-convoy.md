@@ -43,6 +43,9 @@ They wait for as long as the first READDIR holds the directory's lock, which is 
 into a string, and a reply decoded 2.5 times as many as it sent. The entries now stay packed. The node's CPU seconds for 1 million entries, in the last two of three
 listings on a loaded machine, were 0.31 and 0.33 before and 0.24 and 0.31 after for the first READDIR, and 0.12 and 0.13 before and 0.03 and 0.05 after for all others.
 
+`bench/workloads/listing 8 500000`, one run on a loaded machine: an idle listing took 0.33 to 0.47 s, and one during 6,600 deliveries a second 1.0 to 2.0 s, of which the first
+READDIR took 0.6 to 0.8 s. With 2 s between listings, the listing mount made 69% of the deliveries of another node's, and its node's second mount 97%.
+
 No way to end that wait was found:
 
 | Option | Why not |

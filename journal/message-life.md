@@ -36,7 +36,8 @@ samples of nodes and generator, sends 14%, and all transactions 5 to 6%. **So th
 
 1. **Passes share scans.** The eight consumers of a node each scanned the directory. All that begin during a scan now share the next. This is the gain of the last row, where the
    other two change no count. The first of the readers that the pacer releases together still got a scan of its own, so a scan of such a directory now waits a quarter of its
-   last duration for the others.
+   last duration for the others. On 12 nodes of a loaded machine, that wait cut the snapshots from 20.2 and 21.6 to 17.7 and 19.8, where half had been expected. Together with
+   [packed entries](listing-convoy.md#the-listing-mounts-own-writers), the rate rose from 4,799 and 4,492 to 4,996 and 5,169.
 2. **Reverted: an idle holder answers a probe by returning the root.** glibc's `opendir` ends with an `fstat`, which in a shared period probes every node that has the root. The
    100 to 250 busiest mailboxes are in one, and take half of the messages. The guess was 20 probes or more for each message, and a large gain. There were 13, which share
    wake-ups on a saturated node. Probes fell to a quarter and lock requests rose by one.

@@ -202,12 +202,15 @@ TEST_F(SharedAppendTest, WholeCallWaitsForASplitCallThatBeganWhileNoOtherNodeHad
   const auto append_alone = [&]() -> Task<> {
     uint64_t kernel_size = 0;
     FakeKernel kernel(get_node(0), inode, kernel_size);
-    co_await kernel.append_text("a", /*request_count=*/1);  // Sets kInodeFlagLockedAppends.
+    co_await kernel.verify_size();
+    // Node 1 has set kInodeFlagLockedAppends. This announcement finds that it has closed the file.
+    co_await sleep_for(200ms);
+    co_await kernel.append_text("a", /*request_count=*/1);
     co_await kernel.append_text("b", /*request_count=*/2, /*request_interval=*/1s);
     ++finished_count;
   };
-  const auto append_later = [&]() -> Task<> {
-    co_await sleep_for(500ms);
+  const auto append_after = [&](Duration delay) -> Task<> {
+    co_await sleep_for(delay);
     uint64_t kernel_size = 0;
     FakeKernel kernel(get_node(1), inode, kernel_size);
     co_await kernel.verify_size();
@@ -215,9 +218,10 @@ TEST_F(SharedAppendTest, WholeCallWaitsForASplitCallThatBeganWhileNoOtherNodeHad
     ++finished_count;
   };
   cluster.spawn_client(0, append_alone());
-  cluster.spawn_client(1, append_later());
-  ASSERT_TRUE(simulator.run_until([&] { return finished_count == 2; }));
-  EXPECT_EQ(read_path(0, root, "file"), "abbc");
+  cluster.spawn_client(1, append_after(100ms));
+  cluster.spawn_client(1, append_after(700ms));
+  ASSERT_TRUE(simulator.run_until([&] { return finished_count == 3; }));
+  EXPECT_EQ(read_path(0, root, "file"), "cabbc");
 }
 
 }  // namespace
