@@ -47,7 +47,7 @@ samples of nodes and generator, sends 14%, and all transactions 5 to 6%. **So th
 2 adds a round trip to a call, so it was moved to `experiments/idle_root_release`. It may gain on [separate machines](separate-machines.md), where packets are the limit.
 
 One more cliff appeared after a restart of the lock servers. They then have no page of an empty bucket, so no length query could skip it: 77 snapshots and as many
-reads for each message, for good. A repeated scan now gives such a page to its server. The effect of that fix by itself is not measured.
+reads for each message, for good. A repeated scan now gives such a page to its server. A simulated test shows the skipping return; its time is not measured.
 
 ## Ten minutes
 

@@ -199,6 +199,20 @@ TEST_F(FileSystemTest, RepeatedListingSkipsEmptyBucketsAndSeesEveryChange) {
     ASSERT_TRUE(std::ranges::equal(names, expected)) << "step " << index;
   }
   EXPECT_GT(get_counter("fs.empty_buckets_skipped"), skipped_count + 6000);
+
+  // New lock servers have no page, and so know no length until a listing gives them the pages.
+  expect_faults();
+  for (const HostId host : cluster.list_hosts()) {
+    cluster.kill_process(host);
+  }
+  mount_all_nodes();
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_EQ(list(0, root).size(), expected.size());
+    simulator.run_for(100ms);
+  }
+  const uint64_t restarted_count = get_counter("fs.empty_buckets_skipped");
+  ASSERT_EQ(list(0, root).size(), expected.size());
+  EXPECT_GT(get_counter("fs.empty_buckets_skipped"), restarted_count + 100);
 }
 
 }  // namespace
