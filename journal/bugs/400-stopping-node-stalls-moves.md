@@ -12,3 +12,6 @@ A directory rename on another node waits for that helper, and so can one of the 
 | Serve the helper threads, and answer new calls with ENOTCONN (chosen) | Those calls got the same error a moment later, and now release the kernel's locks at once |
 
 **Test.** `StallTest.StoppingNodeStillFollowsADirectoryMove`. Without the fix, the rename returns only after the node has given up.
+
+**Check.** In 50 planned stops under the history checker, the longest stall was 0.91 s. Four of them failed another rule: without the ioctl, `tandemfs_put` turned the ENOTCONN of its
+final directory sync into EIO. The manual permits that, but it hid the cause, and the checker takes only the errors of a lost mount for an unknown outcome. The library now keeps them.

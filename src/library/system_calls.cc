@@ -116,7 +116,11 @@ int sync_directory(int directory) {
     sync();
     return 0;
   }
-  return readable && fsync(readable.get()) == 0 ? 0 : EIO;
+  if (readable && fsync(readable.get()) == 0) {
+    return 0;
+  }
+  // Only these three errors say that the change may have taken effect.
+  return errno == ENOTCONN || errno == ECONNABORTED ? errno : EIO;
 }
 
 }  // namespace
