@@ -57,7 +57,7 @@ external pre-shared key, for `nbdinfo` and fio, and be in Debian 12.
 | GnuTLS 3.7 | Chosen. It has the same AES-NI code, and libnbd uses it too |
 | wolfSSL 5.5 | Not timed: Debian builds it without AES-NI, and under the GPL |
 | Kernel TLS | Not timed: the test machine's kernel lacks it, and we want no second path |
-| Handshake by a library, records by our own code | Rejected as hand-written protocol code for cryptography, and [adopted later](tls-records.md) |
+| Handshake by a library, records by our own code | Rejected as hand-written protocol code for cryptography, and again [after it was built](tls-records.md) |
 
 `build/record_cost` (`experiments/tls_libraries`) encrypts and decrypts one message in memory. Two
 runs on a busy machine, in µs; "cold" first evicts the core's caches.

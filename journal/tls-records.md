@@ -13,11 +13,12 @@ three copies of each byte sent and two of each byte received, and a mutex around
 | Another library | [Measured](event-loop.md#the-tls-library): OpenSSL 3.0 costs twice as much for a record. Debian 12 has no other with TLS 1.3, an external key and AES-NI |
 | Kernel TLS | The test kernels lack it, so it would be a second path, and untested. GnuTLS 3.7 also cannot update a key under it |
 | A cipher library with VAES, such as Intel's | Not built. It runs only on x86, and could save at most the 5 µs of AES-GCM in a node |
-| **GnuTLS for the handshake and the cipher, and our own framing** | Chosen. It had been rejected twice as hand-written protocol code, while CPU time was not yet the limit |
+| GnuTLS for the handshake and the cipher, and our own framing | Built, measured below, and taken out again |
+| **GnuTLS's record layer** | Kept; see [the decision](#decision) |
 
 The framing is what kernel TLS does: the header, the nonce, the content type, alerts and key updates, in 190 lines. Nothing is interpreted before it is authenticated except a record's type and length.
 `tls_test.cc` checks it against GnuTLS as client and server, `ImageServerTest` against libnbd, and `tls_records_test.cc` with records that no library sends.
-`experiments/tls_libraries/gnutls_records.patch` restores the library's record layer.
+`experiments/tls_libraries/own_records.patch` has the code and those tests.
 
 ## Gain
 
@@ -38,6 +39,11 @@ Two clusters of 8 nodes with 8 mounts ran at the same time, bound to the same 8 
 | Block server | 339, 216, 226, 178 | 272, 211, 204, 197 |
 
 So a node gains about 5% and the lock servers about 15%. The block server's gain is within the noise.
+
+## Decision
+
+The gain is about 4% of all CPU time, and it would meet the budget of 30 allocations, which the library's 26 more exceed. Against that stand 280 lines that choose nonces and update keys,
+that no security update of Debian would reach, and that had already needed an override of two of the library's extensions. The library stays. If kernel TLS becomes common, it gives the same saving without that code.
 
 ## What went wrong
 

@@ -109,4 +109,4 @@ Callgrind, as in `bench/counts` but on 4 nodes and 20,000 entries, without profi
 | e359741, with other changes | 236,000 | 24 |
 | Budget | 100,000 | 30 |
 
-Each count of allocations includes 2 to 4 for reading the counters. AES-GCM and the checksums alone take about 45,000 instructions.
+Those TLS records were then taken out, which adds their 16,000 instructions and 26 allocations to the last row. Each count of allocations includes 2 to 4 for reading the counters. AES-GCM and the checksums alone take about 45,000 instructions.

@@ -21,7 +21,7 @@ constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kMaxRetransmissionCount = 2;
 
-// The most that one system call of fill_input returns.
+// The most that one system call of read_buffered returns.
 constexpr size_t kReadAheadBytes = 128 * kKibibyte;
 
 // The kernel's timestamp is wall time, so only its age is used.
@@ -74,18 +74,13 @@ size_t Socket::read(std::span<uint8_t> buffer) {
 }
 
 size_t Socket::read_buffered(std::span<uint8_t> buffer) {
-  fill_input(1);
+  if (input_.empty()) {
+    input_.commit(receive_bytes(input_.reserve(kReadAheadBytes)));
+  }
   const size_t byte_count = std::min(buffer.size(), input_.size());
   std::copy_n(input_.get_bytes().data(), byte_count, buffer.data());
   input_.consume(byte_count);
   return byte_count;
-}
-
-bool Socket::fill_input(size_t byte_count) {
-  while (input_.size() < byte_count && is_readable_) {
-    input_.commit(receive_bytes(input_.reserve(kReadAheadBytes - input_.size())));
-  }
-  return input_.size() >= byte_count;
 }
 
 size_t Socket::receive_bytes(std::span<uint8_t> buffer) {

@@ -18,9 +18,6 @@ class Socket final : Poller::DeferredOutput {
   size_t read(std::span<uint8_t> buffer);
   // As read, through a buffer, so that many short reads share one system call.
   size_t read_buffered(std::span<uint8_t> buffer);
-  // Returns whether get_buffered_input() has `byte_count` bytes, at most 128 KiB, after any reads.
-  bool fill_input(size_t byte_count);
-  ByteQueue& get_buffered_input() { return input_; }
   bool is_readable() const { return is_readable_ || !input_.empty(); }
   // When the kernel received the last bytes that were read, if SO_TIMESTAMPNS is set. Otherwise
   // now.
@@ -28,7 +25,8 @@ class Socket final : Poller::DeferredOutput {
   // Puts `bytes`, which read returned, back in front of the input.
   void unread(ByteSpan bytes) { input_.append(bytes); }
 
-  ByteQueue& get_send_queue() { return output_; }
+  void queue_output(ByteSpan bytes) { output_.append(bytes); }
+  size_t get_queued_bytes() const { return output_.size(); }
   // Sends queued bytes, then `bytes`, until the socket would block, and returns the number of
   // `bytes` sent. After a send error it discards everything; read then reports the cause.
   size_t write(ByteSpan bytes = {});

@@ -40,7 +40,7 @@ class SocketStream final : public Stream {
   uint64_t get_flush_count() const override { return flush_count_; }
 
   Task<> wait_for_send_buffer(size_t byte_count) override {
-    while (output_.size() + socket_.get_send_queue().size() > byte_count) {
+    while (output_.size() + socket_.get_queued_bytes() > byte_count) {
       co_await senders_.wait();
     }
   }
@@ -75,7 +75,7 @@ class SocketStream final : public Stream {
   Task<Status> start_tls() override {
     CHECK(!tls_);
     ++flush_count_;
-    socket_.get_send_queue().append(output_.get_bytes());
+    socket_.queue_output(output_.get_bytes());
     output_.consume(output_.size());
     // Bytes that were read ahead are handshake input, never authenticated data.
     socket_.unread(input_.get_bytes());
@@ -131,8 +131,7 @@ class SocketStream final : public Stream {
       return false;
     }
     const std::span<uint8_t> buffer =
-        input_.reserve(std::max(missing_bytes, kMaxTlsPlaintextBytes));
-    CHECK(is_authenticated_ || !tls_);
+        input_.reserve(std::max(missing_bytes, TlsSession::kMaxRecordBytes));
     Result<size_t> byte_count = tls_ ? tls_->read(buffer) : socket_.read(buffer);
     if (byte_count == 0 && socket_.get_error() != 0) {
       byte_count = make_error(socket_.get_error());
@@ -150,7 +149,11 @@ class SocketStream final : public Stream {
   ByteSpan encrypt_and_send(ByteSpan bytes) {
     while (is_authenticated_ && socket_.is_writable() && !bytes.empty()) {
       const size_t byte_count = std::min(bytes.size(), kEncryptionBatchBytes);
-      tls_->write(bytes.first(byte_count));
+      if (const Status status = tls_->write(bytes.first(byte_count)); !status) {
+        fail(status.error());
+        close();
+        return {};
+      }
       bytes = bytes.subspan(byte_count);
       socket_.write();
     }

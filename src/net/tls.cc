@@ -1,7 +1,5 @@
 #include "net/tls.h"
 
-#include <cstring>
-
 #include "base/check.h"
 
 namespace tandemfs {
@@ -28,22 +26,8 @@ ssize_t read_from_socket(void* socket, void* buffer, size_t capacity) {
 }
 
 ssize_t write_to_socket(void* socket, const void* bytes, size_t size) {
-  static_cast<Socket*>(socket)->get_send_queue().append({static_cast<const uint8_t*>(bytes), size});
+  static_cast<Socket*>(socket)->queue_output({static_cast<const uint8_t*>(bytes), size});
   return static_cast<ssize_t>(size);
-}
-
-// The connection then has full-size records, as with a server that does not know these extensions.
-// The client role connects only to such servers.
-void decline_record_size_extensions(gnutls_session_t session) {
-  constexpr int kMaxFragmentLength = 1;
-  constexpr int kRecordSizeLimit = 28;
-  for (const int type : {kMaxFragmentLength, kRecordSizeLimit}) {
-    CHECK(gnutls_session_ext_register(
-              session, "declined", type, GNUTLS_EXT_MANDATORY,
-              [](gnutls_session_t, const uint8_t*, size_t) { return 0; },
-              [](gnutls_session_t, gnutls_buffer_t) { return 0; }, nullptr, nullptr, nullptr,
-              GNUTLS_EXT_FLAG_OVERRIDE_INTERNAL) == GNUTLS_E_SUCCESS);
-  }
 }
 
 }  // namespace
@@ -76,16 +60,12 @@ TlsSession::TlsSession(const TlsContext& context, TlsRole role, Socket& socket)
                                 : context.server_credentials_.get();
   CHECK(gnutls_priority_set(session, context.priorities_.get()) == GNUTLS_E_SUCCESS);
   CHECK(gnutls_credentials_set(session, GNUTLS_CRD_PSK, credentials) == GNUTLS_E_SUCCESS);
-  if (role == TlsRole::kServer) {
-    decline_record_size_extensions(session);
-  }
   gnutls_session_set_ptr(session, this);
   gnutls_handshake_set_timeout(session, 0);  // The callers have their own timeouts.
-  gnutls_handshake_set_secret_function(session, store_secrets);
   gnutls_transport_set_ptr(session, &socket);
   gnutls_transport_set_pull_function(session, read_from_socket);
   gnutls_transport_set_push_function(session, write_to_socket);
-  // The socket keeps its own error, which advance_handshake reports.
+  // The socket keeps its own error, which classify_failure reports.
   gnutls_transport_set_errno_function(session, [](void*) { return EAGAIN; });
 }
 
@@ -103,42 +83,19 @@ int TlsSession::get_server_secret(gnutls_session_t session, const char* identity
   return 0;
 }
 
-int TlsSession::store_secrets(gnutls_session_t session, gnutls_record_encryption_level_t level,
-                              const void* read_secret, const void* write_secret,
-                              size_t secret_bytes) {
-  auto& self = *static_cast<TlsSession*>(gnutls_session_get_ptr(session));
-  for (const auto& [source, target] :
-       {std::pair(read_secret, &self.read_secret_), std::pair(write_secret, &self.write_secret_)}) {
-    if (level == GNUTLS_ENCRYPTION_LEVEL_APPLICATION && source != nullptr) {
-      CHECK(secret_bytes == sizeof(TlsSecret));
-      std::memcpy(target->emplace().data(), source, secret_bytes);
-    }
+// GnuTLS also returns GNUTLS_E_AGAIN after a record without data, such as a key update.
+ssize_t TlsSession::repeat_while_readable(const auto& call) {
+  ssize_t result = call();
+  while (result == GNUTLS_E_AGAIN && socket_.is_readable()) {
+    result = call();
   }
-  return 0;
-}
-
-// GnuTLS reads no byte beyond a record, so all later input is still in the socket's buffer.
-void TlsSession::take_over_records() {
-  CHECK(read_secret_ && write_secret_);
-  // A record that GnuTLS had sent would share its nonce with the first one of records_.
-  uint64_t sent_record_count = 0;
-  CHECK(gnutls_record_get_state(session_.get(), /*read=*/0, nullptr, nullptr, nullptr,
-                                reinterpret_cast<uint8_t*>(&sent_record_count)) == 0);
-  CHECK(sent_record_count == 0);
-  records_.emplace(*read_secret_, *write_secret_);
-  gnutls_memset(read_secret_->data(), 0, sizeof(TlsSecret));
-  gnutls_memset(write_secret_->data(), 0, sizeof(TlsSecret));
-  session_.reset();
+  return result;
 }
 
 Result<bool> TlsSession::advance_handshake() {
-  int result = gnutls_handshake(session_.get());
-  // GnuTLS also returns GNUTLS_E_AGAIN after a record that it ignores.
-  while (result == GNUTLS_E_AGAIN && socket_.is_readable()) {
-    result = gnutls_handshake(session_.get());
-  }
+  const auto result =
+      static_cast<int>(repeat_while_readable([this] { return gnutls_handshake(session_.get()); }));
   if (result == GNUTLS_E_SUCCESS) {
-    take_over_records();
     return true;
   }
   if (result != GNUTLS_E_AGAIN) {
@@ -151,27 +108,39 @@ Result<bool> TlsSession::advance_handshake() {
        (alert == GNUTLS_A_ILLEGAL_PARAMETER || alert == GNUTLS_A_DECRYPT_ERROR))) {
     return make_error(EACCES, "authentication failed: the peer has a different cluster key");
   }
-  if (result != GNUTLS_E_AGAIN) {
-    return make_error(EPROTO, std::string("TLS error: ") + gnutls_strerror(result));
-  }
-  if (socket_.get_error() != 0) {
-    return make_error(socket_.get_error());
-  }
+  TRY(classify_failure(result));
   return false;
 }
 
 Result<size_t> TlsSession::read(std::span<uint8_t> buffer) {
-  size_t data_bytes = 0;
-  while (data_bytes == 0 && socket_.fill_input(kTlsHeaderBytes)) {
-    ByteQueue& input = socket_.get_buffered_input();
-    const size_t record_bytes = TRY(TlsRecords::decode_record_size(input.get_bytes()));
-    if (!socket_.fill_input(record_bytes)) {
-      break;
-    }
-    data_bytes = TRY(records_->read_record(input.get_bytes().first(record_bytes), buffer));
-    input.consume(record_bytes);
+  const ssize_t result = repeat_while_readable(
+      [&] { return gnutls_record_recv(session_.get(), buffer.data(), buffer.size()); });
+  if (result > 0) {
+    return result;
   }
-  return data_bytes;
+  if (result == 0) {
+    return make_error(ECONNRESET, "the peer has shut the TLS session down");
+  }
+  TRY(classify_failure(static_cast<int>(result)));
+  return 0;
+}
+
+Status TlsSession::write(ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const ssize_t byte_count = gnutls_record_send(session_.get(), bytes.data(), bytes.size());
+    if (byte_count <= 0) {
+      return make_error(EPROTO, "TLS encryption failed");
+    }
+    bytes = bytes.subspan(byte_count);
+  }
+  return {};
+}
+
+Status TlsSession::classify_failure(int error_code) const {
+  if (error_code == GNUTLS_E_AGAIN) {
+    return socket_.get_error() == 0 ? Status() : make_error(socket_.get_error());
+  }
+  return make_error(EPROTO, std::string("TLS error: ") + gnutls_strerror(error_code));
 }
 
 }  // namespace tandemfs

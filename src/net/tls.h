@@ -5,15 +5,16 @@
 
 #include <gnutls/gnutls.h>
 
-#include <optional>
-
 #include "net/cluster_key.h"
 #include "net/socket.h"
-#include "net/tls_records.h"
 
 namespace tandemfs {
 
 enum class TlsRole { kClient, kServer };
+
+// Owns a GnuTLS object, whose handle type is a pointer.
+template <typename Handle>
+using TlsHandle = std::unique_ptr<std::remove_pointer_t<Handle>, void (*)(Handle)>;
 
 class TlsContext {
  public:
@@ -41,28 +42,29 @@ class TlsSession {
   // only if the peer has another key, and with the socket's error if the connection is lost.
   Result<bool> advance_handshake();
 
-  // Decrypts one record into `buffer`, which has at least kMaxTlsPlaintextBytes. Returns 0 if it
-  // needs more input. This function and the next two require a complete handshake.
+  // Decrypts one record into `buffer`, which has at least kMaxRecordBytes. Returns 0 if it needs
+  // more input.
   Result<size_t> read(std::span<uint8_t> buffer);
-  void write(ByteSpan bytes) { records_->write_data(bytes, socket_.get_send_queue()); }
+
+  Status write(ByteSpan bytes);
   // No write may follow.
-  void write_closure_alert() { records_->write_closure_alert(socket_.get_send_queue()); }
+  void write_closure_alert() { gnutls_bye(session_.get(), GNUTLS_SHUT_WR); }
+
+  static constexpr size_t kMaxRecordBytes = 16 * kKibibyte;
 
  private:
   friend class TlsContext;
 
   static int get_server_secret(gnutls_session_t session, const char* identity,
                                gnutls_datum_t* secret);
-  static int store_secrets(gnutls_session_t session, gnutls_record_encryption_level_t level,
-                           const void* read_secret, const void* write_secret, size_t secret_bytes);
-  void take_over_records();
+  // Repeats `call` while it asks for input that the socket has, and returns its last result.
+  ssize_t repeat_while_readable(const auto& call);
+  // Succeeds if the call that returned `error_code` only lacks input.
+  Status classify_failure(int error_code) const;
 
   const TlsContext& context_;
   Socket& socket_;
-  TlsHandle<gnutls_session_t> session_;  // Null after the handshake.
-  std::optional<TlsSecret> read_secret_;
-  std::optional<TlsSecret> write_secret_;
-  std::optional<TlsRecords> records_;
+  TlsHandle<gnutls_session_t> session_;
   bool has_peer_offered_key_ = false;
 };
 
