@@ -179,3 +179,19 @@ lock, found the page full and restarted. Their splits joined the end of a queue 
 | Now | 6,976; 7,331; 6,571; 5,708; 6,977 | The same |
 
 **Open.** The second column has a longest delivery of 1.9 s. In seed 8, one node held the root of `new/` for 0.65 s, probably while its renames waited for the few buckets of `tmp/`.
+
+## A wide split that left all names in one bucket
+
+`EndOfASharedPeriodDelaysNoWriterForLong` then stalled at its start too, as did 2 of 16 seeds of its cluster. The trace showed two causes.
+
+- The root of `tmp/` split 512 ways while it had one entry. One name cannot show that all have one host, so the split divided the whole hash range, and the host's group was one bucket with a queue of 31 nodes.
+  Behind a long queue, a root with Maildir names now waits for its second entry, or for the ordinary four waits.
+- Each turn in that queue took 54 ms. A create that had waited for its inode owned it before the prefetcher saw it, and so fetched its lock while it held the bucket. It now asks for the lock with the claim.
+
+| `--nodes 32 --mounts-per-node 8 --threads 1 --round-trip 6000`, deliveries in the first second | Seed 1 | Seed 4 | The other 14 seeds |
+| --- | --- | --- | --- |
+| Before | 9 | 8 | 774 to 1,064 |
+| The early lock request alone | 10 | 17 | 1,001 to 1,290 |
+| Both | 980 | 849 | The same |
+
+Seed 6 of 64 nodes with 16 mounts still delivers 9 in its first second.

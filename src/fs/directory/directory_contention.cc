@@ -276,6 +276,15 @@ BucketSplit measure_bucket(const DirectoryFields& bucket, HashedName name) {
           .separates_group = width < whole_range.get_width()};
 }
 
+// Whether `root` will have the two entries from which a split can tell that all names have one
+// host. Otherwise it divides the whole hash range, and leaves all those names in one bucket.
+bool shows_host_groups(const DirectoryView& root, HashedName name, EntryChangeKind kind) {
+  // Any other change may be a removal.
+  const size_t entry_bytes = DirectoryEntry::kHeaderBytes + name.text.size();
+  return root.items.size() > (kind == EntryChangeKind::kCreation ? 0 : 2 * entry_bytes) ||
+         find_group_host(name.text, NameHashVersion::kHostGroups).empty();
+}
+
 // All nodes may have one host name, so a group gets the share of a directory's buckets that it has
 // of the node's names. If one node adds all its names, only the consumers wait, at any width.
 uint64_t choose_split_ways(const DirectoryContext& session, const DirectoryFields& bucket,
@@ -308,7 +317,8 @@ bool schedule_contention_split(const Directory& directory, DirectoryView& bucket
   // because each node then makes so many changes in its turn that the count returns to 0.
   const bool is_filling = bucket.items.size() > DirectoryPage::kCapacity / 4;
   bool is_contended = count >= kSplitContentionLevel ||
-                      (has_long_queue && has_waited && (previous_count > 0 || is_filling));
+                      (has_long_queue && has_waited && (previous_count > 0 || is_filling) &&
+                       (!is_root || is_overwrite || shows_host_groups(bucket, name, kind)));
   // Names spread evenly, so waits at the other buckets are evidence for this one. With hundreds of
   // buckets, its own count takes tens of seconds to rise. See journal/separate-machines.md.
   if (uint16_t* const directory_count =

@@ -129,6 +129,13 @@ Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
     ledger_->release_claims(data_claims);
     co_return co_await wait_for_claim(kind, unit_count);
   }
+  // SpaceManager prefetches only the locks of unclaimed inodes. A later request would keep the
+  // directory's locks, and all nodes in their queues, waiting for a round trip.
+  if (kind == ChunkKind::kInodes && request.status && !claims_.empty() &&
+      claims_.back().run.kind == kind) {
+    session_.locks->prefetch(make_resource(ResourceClass::kFile, claims_.back().run.address),
+                             LockMode::kExclusive);
+  }
   has_short_claim_[kind] = count_unused_units(kind) < expected_count;
   co_return request.status;
 }
