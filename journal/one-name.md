@@ -122,5 +122,7 @@ As merged, with no hold of an exclusive grant, it makes 5,960 and 3,260.
 The last two changes gain only together. The last node to release used to be too late for its own turn, and its request then divided the queue of lookups. Once it is in time, no bucket is
 revoked when the lookups end, so every rename asked for the inode that only one of them replaces. The cost is 2% with readers on 16 names.
 
+On 64 real nodes, `bench/targets one-name` then made 4,683 and 4,650 a second, with a p99 of 21 ms. The 3,090 is from an earlier commit and another machine, so other changes share that gain. The target is missed by 7%.
+
 Not built: answering the target's lookup without a lock, since the volume decides anyway. The kernel acts on that answer for `RENAME_NOREPLACE`, `RENAME_EXCHANGE`, sticky directories and mount
 points, and the node recognizes a rename's lookup only by the order of requests. A wrong guess would then be a wrong answer. As built, it costs the other nodes 1 ms.

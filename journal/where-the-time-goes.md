@@ -83,7 +83,7 @@ A node needed 94 MiB and a lock server 191 MiB.
 ## What stands in the way
 
 - **The nodes' CPU time.** A node and its generator take 740 µs. With three nodes on a CPU, 40,000 a second allow 533. [An even placement](benchmark-set-up.md#an-even-share-of-the-cpus) was slower.
-  Six more FUSE requests came with 140 µs. Of the rest, 145 µs are the price of one host name.
+  Six more FUSE requests came with 140 µs. In the first table, one host name for all nodes cost 150 µs.
 - **Two lock round trips for names without a host part.** No protocol avoids them, and they cost by the packet. Counters by the state of each lock showed where the 0.2 to 0.4 further round trips come from: three quarters of the
   revocations are of buckets of `tmp/`, which split only while 6% of their changes wait, and 0.1 are index pages after a stale hint. By arithmetic, halving either saves at most 2% of the CPU time, so neither was changed.
 - **The block server,** where a durable write still took 2.4 ms, with disk commits of 1 ms.
