@@ -28,6 +28,9 @@ Counts are for one append, on real mounts of a loaded machine. Each row adds to 
    An inode flag now says that no such call exists: a locked append sets it, and an unlocked one clears it.
 
 After the stall, the last row made 110 and then 101 appends a second, and the longest delay returned to 0.2 s.
+With all 128 nodes waiting, an append takes 9.1 lock requests, 5.3 notices and 141 sends, so no more than with 16.
+Two later runs, while other programs saturated the machine, fell behind the 100 a second even before the stall: 90, 104, 69 and 54, and 70, 90, 82 and 94 in successive
+periods of 10 s. No run had an idle machine.
 `SharedAppendTest` compares the lock messages of 4 and 32 waiting nodes.
 
 ## Rejected on paper
@@ -41,5 +44,6 @@ After the stall, the last row made 110 and then 101 appends a second, and the lo
 ## What remains
 
 An append that follows another node's takes a flush of the array, a read of the last block, its record and a home write, so one file takes about 150 a second.
+A waiting append takes the inode exclusively three times: at its old offset, to find that it needs the length of the call, and to write. The second could be saved.
 An unmerged announcement reaches every node that knows the file. A call of more than 256 KiB, or whose length procfs does not show, still holds the append lock
 exclusively, and costs as before.
