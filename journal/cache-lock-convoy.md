@@ -57,3 +57,16 @@ which `fdatasync` writes on an ext4 without a journal, and for the flush.
 **Overlapping commits are still not built.** The design: each slot's descriptor states the durable position, K commits in flight need 2K slots, a valid group after an invalid one proves damage only if it is stated as
 durable, and a restart erases the K groups after the head. But the disk is already busy for 73% of the time with 1,040 commits a second. Each further one adds a flush of 0.1 ms and up to 64 KiB of parity,
 so twice as many would saturate it.
+
+## After these changes
+
+One run each on the idle machine, with [pacing](commit-pacing.md).
+
+| | Result | Target |
+| --- | --- | --- |
+| The one call | 90,185/s, p99 32 ms, 44 µs in the server | 120,000/s |
+| The same at 40,000/s | p50 2.0 ms, p99 6.1 ms | 6 ms |
+| `bench/targets mail-sizes` | 12,337/s and 645 MB/s, which is 39% of the 1,639 MB/s of `fio --rw=write --bs=1M --direct=1 --ioengine=libaio --iodepth=4` | 80% |
+
+With mail sizes the disk writes 1.33 bytes for each that it is sent, because a quarter of them are in bodies that pass through the log. That alone bounds the result at 75%. The rest was not analysed. One candidate is that the
+four streamed writes all wait during each sync of the image.

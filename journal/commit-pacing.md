@@ -25,3 +25,15 @@ The queueing delay is the least of the last four latencies, less the least that 
 An array that is not saturated causes none, and a rename's write waits for no other flush.
 
 The cost: an array that has become slower for another reason makes each change wait for one more of its earlier latencies, until the node rejoins. A node with one caller waits too, and gains only the shorter queue.
+
+## On one machine
+
+64 nodes on 32 vCPUs, `bench/targets peak` with one host name and 20,000 entries, in alternating runs. The host's steal time, in µs for a delivery, is in parentheses.
+
+| Deliveries/s | No pacing | Pacing |
+| --- | --- | --- |
+| 8 mounts | 30,413 (15); 29,371 (13); 31,332 (13) | 26,080 (67); 24,905 (65); 31,286 (3) |
+| One mount of 4 threads | 18,340 (17) | 18,845 (18) |
+
+Pacing gains nothing there. The two slow runs are the two with 6% of steal time, and the nodes' CPU time rose by 13% in them, so the host is the likely cause. But steal time also looks like a queue and starts the pacing, and
+these runs cannot exclude that it adds to the loss. The gain on real machines has not been measured either.
