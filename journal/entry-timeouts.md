@@ -43,7 +43,7 @@ FUSE requests, on a machine with a load average above 100. The first two rows in
 ## Wrong guesses
 
 - LMTP was expected to lose a third of its requests. The helper had already cached most of its paths. Of 360 requests, 192 are GETATTR, 71 GETXATTR and only 29 LOOKUP.
-- The first version read `/proc/TID/syscall` and `stack` in the event loop. Both wait for `exec_update_lock`, and `execve` holds that while it closes descriptors, which sends FLUSH.
+- The first version read `/proc/TID/syscall` and `stack` in the event loop. Both wait for `exec_update_lock`, and on [older kernels](bugs/340-rename-waits-for-execve.md) `execve` holds that while it waits for FLUSH.
   That is safe only for a thread that is known to wait in another request. A helper thread reads them now.
 - The first test of a preempted caller passed without the wait, because the move's helper corrected the dentry afterwards. It now covers the mount, and failed in 3 of 4 runs without the wait.
 

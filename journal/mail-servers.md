@@ -88,6 +88,28 @@ so a real disk with that flush time would favor ext4 more in the delivery rows. 
 5. **Concurrent small appends fragment files.** The first `FETCH` of messages that 20 Postfix processes had written took 32.4 block requests for each, and 2.8 if one process had written them.
    The second took 19.1 and 1.0. On loopback that costs only a fifth of the rate, but the array sees ten times the reads. Reserving a growing range for a file that is appended to should remove it. It was not built.
 
+### Without cached attributes
+
+[Bug 331](bugs/331-late-attribute-timeout.md) ended that cache, and [callers' entry timeouts](entry-timeouts.md) won back little here. Requests with 400 messages, on a busy machine:
+
+| | Postfix | LMTP | `STORE` | `ls -lR` |
+| --- | --- | --- | --- | --- |
+| With cached attributes | 51 | 227 | 97 | 13 |
+| Without | 69 | 344 | 169 | 23 |
+| With the callers' timeouts | 60 to 70, by the mailboxes' age | 322 to 327 | 169 | 23 |
+| The mail user owns the ancestors | 52 | 266 | | |
+
+By the kernel's tracepoint, an LMTP delivery has 192 GETATTR, 71 GETXATTR and 29 LOOKUP requests, and one of Postfix 27, 8 and 8. The targets of 150 and 24 are out of reach while each component
+of a path needs its permission check. These ways around that were rejected by reading the kernel:
+
+| Idea | Reason |
+| --- | --- |
+| Cache all attributes but the root's, whose GETATTR guards each absolute walk | A walk can start at a descriptor or working directory, which the node does not see |
+| A real-time helper, and a timer signal that cancels a late reply | It needs a bound on a thread's delay in the kernel |
+| Keep the locks of a node that vanished while a timeout was about to start | A crash in that time would block the directory until the machine returns |
+| Answer checks with mode 0705 and a group without members, so that the kernel reads no ACL | `chown` compares with that group, and would give EPERM |
+| A BPF program on `fuse_getattr` instead of the six reads of procfs | It saves about 4% of a delivery's CPU time, and a kernel function takes at most 38 such programs |
+
 ### Settings
 
 Requests are exact enough to compare. The rates of these single runs on a busy machine were not.

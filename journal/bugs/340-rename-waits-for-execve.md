@@ -7,8 +7,8 @@ Reading, after the same mistake in the first version of [the callers' entry time
 ## Cause
 
 `WalkBarrier` read `/proc/TID/stack` in the event loop, for a thread whose last request had been a permission check of the rename's parent. That read takes `exec_update_lock`.
-On Linux 6.1 and 6.12, `execve` holds it while it closes descriptors, and so while it waits for a FLUSH. If that FLUSH is for the same node, the node waits for itself.
-On 7.3 the FLUSH precedes the lock.
+In kernels without a recent stable fix, `execve` holds it while it closes descriptors, and so while it waits for a FLUSH. If that FLUSH is for the same node, the node waits for itself.
+In 6.1.197 and 7.3 the FLUSH precedes the lock.
 
 ## Fix
 
@@ -16,4 +16,5 @@ A helper thread reads the stack, within the barrier's 2 s.
 
 ## Test
 
-`PreemptedCallerTest.RenameAboveAMountDoesNotWaitForABlockedExecve`. It can fail only on the older kernels.
+None, and the hang was never seen. A test that blocked an `execve` on a paused node passed without the fix on 6.1.197 and 7.3, so it was deleted. No older kernel was at hand.
+`read_origin` reads `stat` of a caller's ancestors, which takes the same lock; that was not examined.

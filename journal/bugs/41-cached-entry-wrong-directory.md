@@ -51,4 +51,4 @@ and the counter that `history.EachFaultType` no longer requires concerned only t
 
 ## The second cache
 
-Directories are cached again, by [another protocol](../directory-cache.md). `BusyDirectoryTest` now requires that its paths resolve under `RESOLVE_CACHED`.
+Directories are cached again, by [another protocol](../directory-cache.md). `BusyDirectoryTest` now requires that its paths resolve without a LOOKUP.

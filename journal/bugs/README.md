@@ -249,8 +249,8 @@ None. An open bug has a line in the [README](../../README.md#known-issues) and a
 | 330 | [A frozen node kept a directory's old ACL](330-frozen-node-keeps-acl.md) |
 | 331 | [A late timeout keeps a directory's attributes on a frozen node](331-late-attribute-timeout.md) |
 | 332 | [Inodes that were created during an eviction counted as pinned](332-new-inodes-counted-as-pinned.md) |
-| 400 | [A stopping node stalled directory moves](400-stopping-node-stalls-moves.md) |
 | 340 | [A rename above a mount waited for another process's `execve`](340-rename-waits-for-execve.md) |
+| 400 | [A stopping node stalled directory moves](400-stopping-node-stalls-moves.md) |
 
 ## Leads
 

@@ -1,8 +1,5 @@
 // A caller that has its reply, but no CPU to apply it, while another node changes the same name.
 
-#include <sys/mount.h>
-#include <sys/wait.h>
-
 #include <future>
 #include <thread>
 
@@ -103,36 +100,6 @@ TEST_F(PreemptedCallerTest, DirectoryKeepsItsPathAndMountsWhileItsExchangeIsNotY
       EXPECT_EQ(try_open(local / "a/mounted/file", O_RDONLY), 0);
     }
   });
-}
-
-// Bug 340. The process's last request on node 0 is a permission check of the rename's parent. Its
-// execve then waits for node 1's reply to FLUSH, and on Linux 6.1 and 6.12 holds the lock of
-// /proc/PID/stack meanwhile.
-TEST_F(PreemptedCallerTest, RenameAboveAMountDoesNotWaitForABlockedExecve) {
-  start_cluster({.node_count = 2, .lock_server_count = 1});
-  const Path parent = get_mount(0) / "parent";
-  std::filesystem::create_directories(parent / "old/mounted");
-  ASSERT_EQ(mount("none", (parent / "old/mounted").c_str(), "tmpfs", 0, nullptr), 0);
-  const FileDescriptor file = open_file(get_mount(1) / "file", O_CREAT | O_WRONLY);
-  pause_process("node-1");
-  const pid_t child = fork();
-  if (child == 0) {
-    if (chdir(parent.c_str()) == 0) {
-      execl("/bin/true", "true", nullptr);
-    }
-    _exit(1);
-  }
-  const Path process = "/proc/" + std::to_string(child);
-  EXPECT_TRUE(wait_until([&] {
-    return std::filesystem::read_symlink(process / "cwd") == parent &&
-           read_file(process / "wchan").starts_with("request_wait_answer");
-  }));
-  auto rename = std::async(std::launch::async, try_rename, parent / "old", parent / "new", 0);
-  EXPECT_EQ(rename.wait_for(60s), std::future_status::ready);
-  signal_process("node-1", SIGCONT);
-  EXPECT_EQ(rename.get(), 0);
-  EXPECT_EQ(waitpid(child, nullptr, 0), child);
-  EXPECT_EQ(umount2((parent / "new/mounted").c_str(), MNT_DETACH), 0);
 }
 
 }  // namespace
