@@ -18,8 +18,8 @@ A call can end with the lookup, as an `O_PATH` open or a walk into a submount do
 | --- | --- |
 | Has exited | Always |
 | Sleeps | Its stack has no frame of a FUSE lookup, or it waits for another reply |
-| Runs, and never sleeps | A timer of `perf_event_open` has interrupted it in user mode. Where that call is refused, the change waits until the thread sleeps |
-| Is runnable without a CPU | It may not have. The change waits, as it would for a kernel lock of that thread |
+| Runs, and never sleeps | A timer of `perf_event_open` has interrupted it in user mode. Or a helper has preempted it on its CPU, and its stack has no frame of a path walk. The first serves a real-time thread; the second one that stays in the kernel, which had stalled a rename for 13 s |
+| Is runnable without a CPU | Its stack shows that, as above. Otherwise the change waits, as it would for a kernel lock of that thread |
 
 No row depends on a duration. A thread that a security module hides gets no timeout. The first version took 50 updates of a running thread's CPU time for proof,
 which a thread that spins on a kernel lock would also give.
@@ -50,4 +50,5 @@ FUSE requests, on a machine with a load average above 100. The first two rows in
 ## Tests
 
 `StableDirectoryTest`. The 294 cluster tests of directories, renames, mounts and restarts also ran once with every directory counted as old, and showed no difference but the earlier caching.
-`RestartedStableDirectoryTest` shows that the next process waits for a pending lookup, but no test keeps a caller off its CPU for a whole restart.
+On emulated 6.1 and 6.12, the tests of bugs 16, 41 and 55 and those of an exited, a sleeping and a computing caller passed. That of bug 64 took 116 s on 6.1, and exceeded its 120 s on 6.12, where
+the overloaded guest served 200 requests a second and never waited for a pending lookup. That of 104 passed on 6.1. It did not finish on 6.12 within ten minutes, nor that of 97 on either. `RestartedStableDirectoryTest` shows that the next process waits for a pending lookup, but no test keeps a caller off its CPU for a whole restart.

@@ -2,15 +2,19 @@
 
 #include <linux/perf_event.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <boost/scope_exit.hpp>
+#include <iterator>
 #include <optional>
+#include <sstream>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "fuse/process/blocking_call.h"
 #include "fuse/process/thread_files.h"
@@ -59,6 +63,35 @@ bool is_sleeping_outside_lookup(pid_t thread_id) {
          stack == read_thread_file(thread_id, "stack");
 }
 
+// Returns the CPU on which the thread runs or is queued, or -1.
+int read_thread_cpu(pid_t thread_id) {
+  constexpr size_t kCpuIndex = 36;  // Among the fields that follow the name.
+  const std::string text = read_thread_file(thread_id, "stat");
+  std::istringstream stream(text.substr(text.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
+  return fields.size() > kCpuIndex ? std::stoi(fields[kCpuIndex]) : -1;
+}
+
+// Binds the calling thread to the CPU of `thread_id`, whose stack is then readable. It has not run
+// during the read if "schedstat", which counts its timeslices, is unchanged.
+bool is_preempted_outside_lookup(pid_t thread_id) {
+  const int cpu = read_thread_cpu(thread_id);
+  cpu_set_t cpus{};
+  CPU_SET(cpu, &cpus);
+  if (cpu < 0 || sched_setaffinity(0, sizeof(cpus), &cpus) != 0) {
+    return false;
+  }
+  const std::string statistics = read_thread_file(thread_id, "schedstat");
+  if (statistics.empty() || statistics.starts_with("0 ") || read_thread_cpu(thread_id) != cpu) {
+    return false;
+  }
+  const std::string stack = read_thread_file(thread_id, "stack");
+  const auto contains = [&](std::string_view text) { return stack.find(text) != stack.npos; };
+  // An interrupt can hide one frame, so those of the path walk count too.
+  return contains("+0x") && !contains(" fuse_") && !contains("lookup") && !contains("path") &&
+         statistics == read_thread_file(thread_id, "schedstat");
+}
+
 // The kernel records a sample only if its timer has interrupted the thread in user mode.
 bool is_seen_in_user_mode(pid_t thread_id) {
   perf_event_attr attributes{};
@@ -100,6 +133,10 @@ Task<> wait_until_lookup_is_finished(pid_t thread_id, std::function<bool()> is_c
     }
     // Most threads sleep or send a request before this.
     if (interval == kMaxPollInterval && co_await inspect_thread(is_seen_in_user_mode, thread_id)) {
+      co_return;
+    }
+    if (interval == kMaxPollInterval &&
+        co_await inspect_thread(is_preempted_outside_lookup, thread_id)) {
       co_return;
     }
     co_await sleep_for(interval);

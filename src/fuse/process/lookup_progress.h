@@ -12,7 +12,7 @@
 namespace tandemfs {
 
 // Returns when `is_cancelled` is true, or the thread has exited, has been seen in user mode, or
-// sleeps anywhere but between a LOOKUP's reply and its use. There is no timeout.
+// sleeps or is preempted anywhere but between a LOOKUP's reply and its use. There is no timeout.
 Task<> wait_until_lookup_is_finished(pid_t thread_id, std::function<bool()> is_cancelled);
 
 }  // namespace tandemfs
