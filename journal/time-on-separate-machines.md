@@ -63,3 +63,8 @@ Two closed loops of 5 s between these made 12,859 and 8,278 a second. A node sen
 - **Lock round trips are a third,** and the lock servers' machines were 50 to 75% busy, mostly with their tunnels. After a verification, whose listings leave shared locks on the buckets, revocations rose from 0.2 to 1.2 for a delivery.
 - **The remainder is the serial section.** It is about the lock waits and one journal write, and with one mount it is larger still, so it is presumably the wait of a mount's other threads behind a rename. The profile's sampling attributes it to the node, which was 8% busy.
 - **The long tail, 15 to 24% of the time, is slower machines:** the last seven lost 40% of their CPU to the host. A fixed count for each node cannot move their work. A load balancer in front of the mail servers does.
+
+## Second question
+
+Nodes now delay their records while writes queue at the array, and gained 47% behind an emulated link. Does that hold on a real network, what do host names add,
+and how does the result compare with 8ce94b6 on the same machines?
