@@ -47,6 +47,8 @@ The history checker, 3 nodes at 250 steps a second, a load average above 100, on
 | Cut off from all hosts, one way | 2.13 s |
 | Cut off from the standby only | No failover |
 
+[With 64 nodes](faults-at-the-peak.md#results) under overload, callers waited 2.19 s after a kill and 2.14 s after a pause.
+
 With `bench/faults`, 4 nodes and one run each, a lock server that died with the owner made the stall 2.72 s, and a node 3.64 s. The first boot waits half a lease for a missing voter,
 and the first admission a whole lease for a missing node. Both could count from the old owner's last answer. That was not built: no survivor knows that time for certain, because the last
 writes of the view record may be lost.
