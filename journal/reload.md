@@ -13,6 +13,7 @@ An upgrade therefore removed every mount.
 | The request | A queued SIGUSR2 with a value, and a queued reply | SIGHUP: a terminal's hangup would reload. A real-time signal: it kills the supervisor of a release that does not expect it. A socket: one more file to name, protect and clean up |
 | Which states a build accepts | A hash of the sizes of all shared arrays, and a number that developers raise | The program file's identity: no upgrade could pass. A hash of the source: each changed comment would refuse one |
 | A broken program | A trial in a child, and a rollback through a descriptor of the old program | The trial alone: it cannot join the cluster, because the node's id is in use |
+| The configuration of a rollback | A copy of the text and the key that the previous program had read, in a memory file | The files: an edited `lease` or order of `lock_servers` passed the trial, and then failed both programs, so the mount hung after a "rollback" (bug 430) |
 | The old process's end | It abandons its admission and exits | SIGKILL: all nodes that need its locks would wait for a lease. A clean unmount: it drops the references of open files, so unlinked ones would be freed |
 | File locks | Wait for a moment without any | Passing them on: the lock servers tie them to the process's instance. Killing the holders: a planned change must not do that unasked |
 

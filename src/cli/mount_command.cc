@@ -26,10 +26,14 @@ struct Configuration {
   Settings settings;
   FuseOptions fuse_options;
   ClusterKey key;
+  ConfigurationCopy copy;
 };
 
-Result<Configuration> load_configuration(const Arguments& arguments) {
-  Settings settings = TRY(load_settings(arguments.sources));
+// Reads no file if `copy` is given.
+Result<Configuration> load_configuration(const Arguments& arguments,
+                                         const std::optional<ConfigurationCopy>& copy) {
+  const std::string text = copy ? copy->config_text : TRY(read_config_text(arguments.sources));
+  Settings settings = TRY(parse_settings(arguments.sources, text));
   settings.cluster.machine = read_machine_identity();
   TRY(require_block_server(settings));
   TRY(require_lock_servers(settings));
@@ -48,13 +52,19 @@ Result<Configuration> load_configuration(const Arguments& arguments) {
     return make_error(EINVAL, "missing DIRECTORY, or mount_points in the configuration file");
   }
   TRY(check_node_privileges());
-  return Configuration{settings, fuse_options, TRY(load_cluster_key(settings))};
+  const ClusterKey key = copy ? ClusterKey{copy->key} : TRY(load_cluster_key(settings));
+  return Configuration{settings, fuse_options, key, {text, key.secret}};
 }
 
 // An exit could close the devices of the mounts that this process is to adopt.
-Result<Configuration> wait_for_configuration(const Arguments& arguments, bool adopts_mounts) {
+Result<Configuration> wait_for_configuration(const Arguments& arguments,
+                                             const std::optional<ReceivedHandover>& handover) {
+  const bool adopts_mounts =
+      handover ? handover->kind != Handover::Kind::kTrial : has_stored_files();
+  const bool is_rollback = handover && handover->kind == Handover::Kind::kRollback;
   while (true) {
-    Result<Configuration> configuration = load_configuration(arguments);
+    Result<Configuration> configuration = load_configuration(
+        arguments, is_rollback ? handover->previous_configuration : std::nullopt);
     if (configuration || !adopts_mounts) {
       return configuration;
     }
@@ -65,8 +75,7 @@ Result<Configuration> wait_for_configuration(const Arguments& arguments, bool ad
 
 Result<int> run_mount_command(const Arguments& arguments) {
   std::optional<ReceivedHandover> handover = take_handover();
-  const auto [settings, fuse_options, key] = TRY(wait_for_configuration(
-      arguments, handover ? handover->kind != Handover::Kind::kTrial : has_stored_files()));
+  const auto [settings, fuse_options, key, copy] = TRY(wait_for_configuration(arguments, handover));
   const auto run_node = [&](SupervisorLink& link) {
     return report_status(run_as_daemon(settings, MetricsPortOffset::kNode, arguments.node_id, [&] {
       return run_mount(key,
@@ -83,7 +92,8 @@ Result<int> run_mount_command(const Arguments& arguments) {
                          .pid_path = arguments.pid_path,
                          .on_mounted = notify_readiness,
                          .run_node = run_node,
-                         .is_reloadable = true},
+                         .is_reloadable = true,
+                         .configuration = copy},
                         std::move(handover));
 }
 

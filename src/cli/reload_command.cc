@@ -82,7 +82,7 @@ Status run_reload(const Arguments& arguments) {
     case ReloadReply::kRolledBack:
       return make_error(ENOEXEC,
                         "the installed program could not serve, so the node has returned to its "
-                        "previous one; its log says why");
+                        "previous program and configuration; its log says why");
     default:
       return make_error(EPROTO, "the node's reply is unknown");
   }

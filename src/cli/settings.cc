@@ -354,8 +354,14 @@ Status apply_config_entry(std::string_view name, const toml::node& value, Settin
   return setting->parse(text, settings);
 }
 
-Result<Settings> read_config_file(const std::filesystem::path& path) {
-  const std::string text = TRY(read_text_file(path));
+// Empty if no file applies.
+std::filesystem::path find_config_file(const SettingSources& sources) {
+  const bool uses_default = sources.config_file.empty() && !sources.flags.contains("key_file") &&
+                            std::filesystem::exists(sources.default_config_file);
+  return uses_default ? sources.default_config_file : sources.config_file;
+}
+
+Result<Settings> parse_config_file(const std::filesystem::path& path, std::string_view text) {
   toml::table table;
   try {
     table = toml::parse(text);
@@ -399,14 +405,17 @@ const SettingDefinition* find_setting(std::string_view name) {
   return setting == kSettings.end() ? nullptr : setting;
 }
 
+Result<std::string> read_config_text(const SettingSources& sources) {
+  const std::filesystem::path path = find_config_file(sources);
+  return path.empty() ? std::string() : read_text_file(path);
+}
+
 Result<Settings> load_settings(const SettingSources& sources) {
-  Settings settings;
-  if (!sources.config_file.empty()) {
-    settings = TRY(read_config_file(sources.config_file));
-  } else if (!sources.flags.contains("key_file") &&
-             std::filesystem::exists(sources.default_config_file)) {
-    settings = TRY(read_config_file(sources.default_config_file));
-  }
+  return parse_settings(sources, TRY(read_config_text(sources)));
+}
+
+Result<Settings> parse_settings(const SettingSources& sources, std::string_view config_text) {
+  Settings settings = TRY(parse_config_file(find_config_file(sources), config_text));
   for (const auto& [name, text] : sources.flags) {
     const SettingDefinition& setting = *find_setting(name);
     if (const Status status = setting.parse(text, settings); !status) {

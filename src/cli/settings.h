@@ -69,6 +69,9 @@ struct SettingSources {
 
 // Applies the file, then the flags. An error names the line or the flag.
 Result<Settings> load_settings(const SettingSources& sources);
+// The two steps of load_settings. The text is empty if no file applies.
+Result<std::string> read_config_text(const SettingSources& sources);
+Result<Settings> parse_settings(const SettingSources& sources, std::string_view config_text);
 
 std::string format_config_file(const Settings& settings);
 

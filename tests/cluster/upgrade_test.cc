@@ -163,6 +163,17 @@ TEST_F(UpgradeTest, ProgramWhoseNodeProcessCrashesIsRolledBack) {
   expect_mount_to_work("next");
 }
 
+TEST_F(UpgradeTest, SettingThatTheClusterRefusesIsRolledBack) {
+  const std::string config = read_file(get_config_path());
+  write_file(get_config_path(),
+             std::regex_replace(config, std::regex("lease = .*"), "lease = '77s'"));
+  run_command(make_reload_command());  // On a slow machine it returns before the rollback.
+  ASSERT_TRUE(wait_for_log("node-1", "returning to the previous one"));
+  EXPECT_THAT(read_log("node-1"), HasSubstr("has a lease of 77000 ms"));
+  EXPECT_EQ(wait_for_result(start_write(get_mount(1) / "other"), 60s), 0);
+  write_file(get_config_path(), config);
+}
+
 TEST_F(UpgradeTest, ReloadWaitsForTheEndOfFileLocksUnlessItIsForced) {
   install_file(installed_program, make_next_build());
   const auto first_holder = start_holder({"flock", "--no-fork", get_mount(1) / "file"}, "exec cat");

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/auxv.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -13,6 +14,7 @@
 #include <csignal>
 #include <fstream>
 #include <iomanip>
+#include <iterator>
 #include <sstream>
 
 namespace tandemfs {
@@ -21,6 +23,7 @@ namespace {
 // KIND REQUESTER "PROGRAM" [NAME DESCRIPTOR]...
 constexpr const char* kHandoverVariable = "TANDEMFS_HANDOVER";
 constexpr const char* kPreviousProgramName = "previous-program";
+constexpr const char* kPreviousConfigurationName = "previous-configuration";
 constexpr int kTrialTimeoutMs = 20'000;
 
 std::vector<std::string> read_arguments() {
@@ -30,6 +33,29 @@ std::vector<std::string> read_arguments() {
     arguments.push_back(argument);
   }
   return arguments;
+}
+
+// The file holds the key's length in one byte, the key and the text. Returns no file on failure.
+FileDescriptor write_configuration_file(const ConfigurationCopy& copy) {
+  Bytes content = {static_cast<uint8_t>(copy.key.size())};
+  append_bytes(content, copy.key);
+  append_bytes(content, as_byte_span(copy.config_text));
+  FileDescriptor file(memfd_create(kPreviousConfigurationName, MFD_CLOEXEC));
+  const bool is_written = write(file.get(), content.data(), content.size()) == std::ssize(content);
+  return is_written ? std::move(file) : FileDescriptor();
+}
+
+std::optional<ConfigurationCopy> read_configuration_file(const FileDescriptor& file) {
+  std::ifstream stream(fmt::format("/proc/self/fd/{}", file.get()));
+  const Bytes content(std::istreambuf_iterator<char>(stream), {});
+  ByteReader reader(content);
+  const auto key_bytes = reader.read_struct<uint8_t>();
+  const auto key = key_bytes ? reader.read_bytes(*key_bytes) : std::nullopt;
+  if (!key) {
+    return std::nullopt;
+  }
+  return ConfigurationCopy{std::string(as_string_view(reader.get_remaining())),
+                           Bytes(key->begin(), key->end())};
 }
 
 }  // namespace
@@ -52,6 +78,9 @@ std::optional<ReceivedHandover> take_handover() {
     (name == kPreviousProgramName ? handover.previous_program : handover.files[name]) =
         FileDescriptor(descriptor);
   }
+  if (const auto entry = handover.files.extract(kPreviousConfigurationName)) {
+    handover.previous_configuration = read_configuration_file(entry.mapped());
+  }
   // A rollback runs the program by a descriptor's link.
   prctl(PR_SET_NAME, handover.program_path.filename().c_str());
   return handover;
@@ -67,6 +96,12 @@ Error execute_program(const std::filesystem::path& program, const Handover& hand
   const FileDescriptor own_program(open("/proc/self/exe", O_PATH | O_CLOEXEC));
   std::vector<std::pair<std::string, int>> named_files = list_named_files(files);
   named_files.emplace_back(kPreviousProgramName, own_program.get());
+  const FileDescriptor configuration_file =
+      handover.previous_configuration ? write_configuration_file(*handover.previous_configuration)
+                                      : FileDescriptor();
+  if (configuration_file) {
+    named_files.emplace_back(kPreviousConfigurationName, configuration_file.get());
+  }
   std::ostringstream fields;
   fields << static_cast<int>(handover.kind) << ' ' << handover.requester_id << ' '
          << handover.program_path;

@@ -6,9 +6,17 @@
 
 #include <filesystem>
 
+#include "base/bytes.h"
 #include "fuse/restart/supervisor_files.h"
 
 namespace tandemfs {
+
+// What a program has read from its files. A rollback uses it, because a change of those files may
+// be the reason for which the new program cannot serve.
+struct ConfigurationCopy {
+  std::string config_text;
+  Bytes key;
+};
 
 struct Handover {
   enum class Kind : uint8_t { kTrial, kReload, kRollback };
@@ -16,6 +24,7 @@ struct Handover {
   Kind kind = Kind::kTrial;
   pid_t requester_id = 0;              // The process that waits for a ReloadReply, or 0.
   std::filesystem::path program_path;  // Where later reloads find the installed program.
+  std::optional<ConfigurationCopy> previous_configuration;
 };
 
 struct ReceivedHandover : Handover {

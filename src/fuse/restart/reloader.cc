@@ -22,11 +22,12 @@ void send_reply(pid_t requester_id, ReloadReply reply) {
 }  // namespace
 
 Reloader::Reloader(const SupervisorFiles& files, SupervisorLink& link,
-                   std::optional<ReceivedHandover> handover)
+                   ConfigurationCopy configuration, std::optional<ReceivedHandover> handover)
     : files_(files),
       link_(link),
       has_replaced_program_(handover.has_value()),
-      program_path_(handover ? handover->program_path : find_program_path()) {
+      program_path_(handover ? handover->program_path : find_program_path()),
+      configuration_(std::move(configuration)) {
   link_.get_exit_request() = ExitRequest::kNone;
   if (!handover) {
     return;
@@ -37,6 +38,7 @@ Reloader::Reloader(const SupervisorFiles& files, SupervisorLink& link,
   is_rollback_ = handover->kind == Handover::Kind::kRollback;
   if (!is_rollback_) {
     previous_program_ = std::move(handover->previous_program);
+    previous_configuration_ = std::move(handover->previous_configuration);
   }
 }
 
@@ -99,17 +101,20 @@ void Reloader::handle_node_end() {
   }
   if (phase_ == Phase::kEndingNode) {
     spdlog::info("reloading {}; calls wait", program_path_.string());
-    spdlog::error("{}",
-                  execute_program(program_path_,
-                                  {Handover::Kind::kReload, requester_id_, program_path_}, files_)
-                      .to_string());
+    spdlog::error(
+        "{}", execute_program(
+                  program_path_,
+                  {Handover::Kind::kReload, requester_id_, program_path_, configuration_}, files_)
+                  .to_string());
     finish_request(ReloadReply::kUnusableProgram);
   } else if (previous_program_ && ++ended_node_count_ >= kMaxFailedStartCount) {
-    spdlog::error("the reloaded program cannot serve; returning to the previous one");
-    spdlog::error("{}",
-                  execute_program(fmt::format("/proc/self/fd/{}", previous_program_.get()),
-                                  {Handover::Kind::kRollback, requester_id_, program_path_}, files_)
-                      .to_string());
+    spdlog::error(
+        "the reloaded program cannot serve; returning to the previous one and its configuration");
+    spdlog::error("{}", execute_program(fmt::format("/proc/self/fd/{}", previous_program_.get()),
+                                        {Handover::Kind::kRollback, requester_id_, program_path_,
+                                         previous_configuration_},
+                                        files_)
+                            .to_string());
   }
 }
 

@@ -13,7 +13,7 @@ namespace tandemfs {
 
 class Reloader {
  public:
-  Reloader(const SupervisorFiles& files, SupervisorLink& link,
+  Reloader(const SupervisorFiles& files, SupervisorLink& link, ConfigurationCopy configuration,
            std::optional<ReceivedHandover> handover);
 
   bool has_replaced_program() const { return has_replaced_program_; }
@@ -39,6 +39,8 @@ class Reloader {
   SupervisorLink& link_;
   const bool has_replaced_program_;
   const std::filesystem::path program_path_;
+  const ConfigurationCopy configuration_;
+  std::optional<ConfigurationCopy> previous_configuration_;
   FileDescriptor previous_program_;  // Until a node process of this program has served.
   Phase phase_ = Phase::kIdle;
   Clock::time_point deadline_;  // Of the phase.

@@ -74,7 +74,7 @@ class Supervisor {
     if (handover && handover->kind == Handover::Kind::kTrial) {
       return kSuccessfulTrialExitCode;
     }
-    reloader_.emplace(files_, link_, std::move(handover));
+    reloader_.emplace(files_, link_, options_.configuration, std::move(handover));
     TRY(open_signal_descriptor());
     if (link_.is_restart()) {
       adopt_mounts();

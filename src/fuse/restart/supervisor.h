@@ -19,6 +19,7 @@ struct SupervisorOptions {
   std::function<int(SupervisorLink&)> run_node;
   // Whether running the command line again gives a supervisor of the same mounts; see reloader.h.
   bool is_reloadable = false;
+  ConfigurationCopy configuration;
 };
 
 // Returns the exit code of the last node process. Forks, so the process must have a single thread.
