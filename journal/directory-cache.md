@@ -1,7 +1,7 @@
 # The kernel caches directories
 
 **Only the entries remain cached.** The attributes were removed for [bug 331](bugs/331-late-attribute-timeout.md), and are in `experiments/attribute_cache`. A delivery now takes the second row
-of the first table in both clock modes. [Callers get the entry timeouts now](entry-timeouts.md), not a helper. The rest of this entry describes both parts as they were built.
+of the first table in both clock modes. [Entry timeouts for callers](entry-timeouts.md) were built and taken out. The rest of this entry describes both parts as they were built.
 
 ## Problem
 

@@ -1,8 +1,21 @@
-# Callers get the timeouts of entries
+# Entry timeouts for callers were built and taken out
+
+Only a helper thread gets the timeout of an entry, as in [the directory cache](directory-cache.md). The design below is in `experiments/caller_entry_timeouts`.
+
+## Decision
+
+- **Its correctness depended on too much.** A revocation had to prove that an arbitrary thread had started its timeout. That came to need `perf_event_open`, forced preemption of the caller,
+  and function names in its kernel stack. The node's own helper proves it by returning from its call.
+- **It stalled renames (bug 420).** An unprivileged caller ended a call with a lookup, and then read `/dev/urandom` without sleeping, so it was rarely sampled in user mode. Another node's rename of that directory
+  took 2.4 s behind reads of 64 MiB, and 13 s behind reads of 512 MiB, against a bound of 3 s. The forced preemption was added for that case.
+- **A caller without a CPU delayed other nodes' renames without a bound.** That had no remedy.
+- **Its gain was never shown as a rate.** A consumed Maildir message took 87 requests instead of 102, and a delivery into one shared directory 31.1 instead of 31.4.
+
+The rest of this entry describes the design as it was built.
 
 ## Problem
 
-[The directory cache](directory-cache.md) gave timeouts only to a helper thread, which cost as much as 20 lookups. So it cached only directories with 12 lookups in 250 ms,
+The directory cache gave timeouts only to a helper thread, which cost as much as 20 lookups. So it cached only directories with 12 lookups in 250 ms,
 and at most eight helpers started in a second. A mailbox that gets one message is walked three times, and never qualified. With 64 nodes and callers that are not
 bound to their CPUs, the helpers were 5.5% of a node's CPU time, because each concurrent reply with timeout 0 undid their work.
 
@@ -49,6 +62,6 @@ FUSE requests, on a machine with a load average above 100. The first two rows in
 
 ## Tests
 
-`StableDirectoryTest`. The 294 cluster tests of directories, renames, mounts and restarts also ran once with every directory counted as old, and showed no difference but the earlier caching.
+The patch has `StableDirectoryTest`. The 294 cluster tests of directories, renames, mounts and restarts also ran once with every directory counted as old, and showed no difference but the earlier caching.
 On emulated 6.1 and 6.12, the tests of bugs 16, 41 and 55 and those of an exited, a sleeping and a computing caller passed. That of bug 64 took 116 s on 6.1, and exceeded its 120 s on 6.12, where
 the overloaded guest served 200 requests a second and never waited for a pending lookup. That of 104 passed on 6.1. It did not finish on 6.12 within ten minutes, nor that of 97 on either. `RestartedStableDirectoryTest` shows that the next process waits for a pending lookup, but no test keeps a caller off its CPU for a whole restart.

@@ -90,13 +90,13 @@ so a real disk with that flush time would favor ext4 more in the delivery rows. 
 
 ### Without cached attributes
 
-[Bug 331](bugs/331-late-attribute-timeout.md) ended that cache, and [callers' entry timeouts](entry-timeouts.md) won back little here. Requests with 400 messages, on a busy machine:
+[Bug 331](bugs/331-late-attribute-timeout.md) ended that cache, and [callers' entry timeouts](entry-timeouts.md) (since taken out) won back little here. Requests with 400 messages, on a busy machine:
 
 | | Postfix | LMTP | `STORE` | `ls -lR` |
 | --- | --- | --- | --- | --- |
 | With cached attributes | 51 | 227 | 97 | 13 |
 | Without | 69 | 344 | 169 | 23 |
-| With the callers' timeouts | 60 to 70, by the mailboxes' age | 322 to 327 | 169 | 23 |
+| With the callers' timeouts, as in the next row | 60 to 70, by the mailboxes' age | 322 to 327 | 169 | 23 |
 | The mail user owns the ancestors | 52 | 266 | | |
 
 By the kernel's tracepoint, an LMTP delivery has 192 GETATTR, 71 GETXATTR and 29 LOOKUP requests, and one of Postfix 27, 8 and 8. The targets of 150 and 24 are out of reach while each component

@@ -39,4 +39,4 @@ The timeout is relative, and `fuse_do_getattr` converts it to jiffies in the cal
 ## Why entries have no such hole
 
 An entry's timeout can start late too. But the kernel uses an entry only after the parent's permission check, which now always reaches the node. A node that has lost its locks
-holds that reply until the timeout has started and been ended. A walk whose check was answered earlier overlaps the change.
+holds that reply until the helper's call has returned and the timeout has been ended. A walk whose check was answered earlier overlaps the change.

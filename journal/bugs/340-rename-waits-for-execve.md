@@ -2,7 +2,7 @@
 
 ## Found by
 
-Reading, after the same mistake in the first version of [the callers' entry timeouts](../entry-timeouts.md#wrong-guesses).
+Reading, after the same mistake in the first version of [the callers' entry timeouts](../entry-timeouts.md#wrong-guesses), which were taken out later.
 
 ## Cause
 

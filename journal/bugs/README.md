@@ -251,6 +251,7 @@ None. An open bug has a line in the [README](../../README.md#known-issues) and a
 | 332 | [Inodes that were created during an eviction counted as pinned](332-new-inodes-counted-as-pinned.md) |
 | 340 | [A rename above a mount waited for another process's `execve`](340-rename-waits-for-execve.md) |
 | 400 | [A stopping node stalled directory moves](400-stopping-node-stalls-moves.md) |
+| 420 | [A caller that stayed in the kernel stalled another node's rename](../entry-timeouts.md#decision) |
 
 ## Leads
 

@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 #include <sys/mount.h>
-#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <atomic>
@@ -46,6 +45,7 @@ class DirectoryCacheTest : public ClusterTest, public testing::WithParamInterfac
 
 TEST_P(DirectoryCacheTest, IdleMountGetsNoRequestAndItsTimeoutsEnd) {
   create_directories(local / "a/b");
+  EXPECT_FALSE(is_cached(local / "a/b"));
   cache_local_directory("a/b");
   std::this_thread::sleep_for(200ms);
   EXPECT_EQ(count_requests([] { std::this_thread::sleep_for(2500ms); }), 0);
@@ -468,111 +468,6 @@ TEST_F(CachedPathTest, AncestorOfARemovedDirectoryIsCachedAgainAfterItsLastUse) 
     }
   }
   cache_directory(local / "ancestor");
-}
-
-enum class NextStep : uint8_t { kExit, kSleep, kCompute };
-
-// The directory "old" is old enough to get a timeout at its first lookup.
-class StableDirectoryTest : public ClusterTest {
- protected:
-  virtual std::string get_lease() const { return "20s"; }
-
-  void SetUp() override {
-    write_file(get_config_path(),
-               fmt::format("lease = '{}'\ndisable = ['cpu_placement']\n", get_lease()));
-    start_cluster({.node_count = 2, .lock_server_count = 1});
-    local = get_mount(0);
-    remote = get_mount(1);
-    create_directories(remote / "old");
-    std::this_thread::sleep_for(5100ms);
-  }
-
-  // Returns a thread that has opened the directory with a timeout, and sends no further request.
-  std::jthread start_caller(NextStep step) {
-    std::promise<void> has_opened;
-    const std::future<void> result = has_opened.get_future();
-    std::jthread caller(
-        [this, step, has_opened = std::move(has_opened)](const std::stop_token& stop) mutable {
-          EXPECT_TRUE(wait_until([&] {
-            directory_ = open_file(local / "old", O_PATH);
-            return query_counter("node-0", "fuse.cached_entries") != 0;
-          }));
-          has_opened.set_value();
-          while (step != NextStep::kExit && !stop.stop_requested()) {
-            std::this_thread::sleep_for(step == NextStep::kSleep ? 100ms : 0ms);
-          }
-        });
-    result.wait();
-    return caller;
-  }
-
-  void check_rename() {
-    EXPECT_EQ(try_rename(remote / "old", remote / "new"), 0);
-    EXPECT_EQ(try_open(local / "old", O_PATH), ENOENT);
-    EXPECT_GE(query_counter("node-0", "fuse.waits_for_pending_lookups"), 1);
-  }
-
-  Path local;
-  Path remote;
-
- private:
-  FileDescriptor directory_;
-};
-
-TEST_F(StableDirectoryTest, RenameEndsTheTimeoutOfACallerThatHasExited) {
-  start_caller(NextStep::kExit).join();
-  check_rename();
-}
-
-TEST_F(StableDirectoryTest, RenameEndsTheTimeoutOfACallerThatSleeps) {
-  const std::jthread caller = start_caller(NextStep::kSleep);
-  check_rename();
-}
-
-TEST_F(StableDirectoryTest, RenameEndsTheTimeoutOfACallerThatNeverSleeps) {
-  if (syscall(SYS_perf_event_open, nullptr, 0, -1, -1, 0) < 0 && errno != EFAULT) {
-    GTEST_SKIP() << "perf_event_open is not permitted";
-  }
-  const std::jthread caller = start_caller(NextStep::kCompute);
-  check_rename();
-}
-
-class RestartedStableDirectoryTest : public StableDirectoryTest {
-  std::string get_lease() const override { return "2s"; }
-};
-
-// The counter is that of the new process.
-TEST_F(RestartedStableDirectoryTest, NextProcessWaitsForAPendingLookup) {
-  const std::jthread caller = start_caller(NextStep::kSleep);
-  crash_node_process("node-0");
-  check_rename();
-}
-
-// The timeout starts when the caller runs again, which is after the rename has asked for the lock.
-// No path leads to the mount, because a helper would otherwise move the dentry after the rename.
-TEST_F(StableDirectoryTest, TimeoutOfAPreemptedCallerDoesNotOutlastARename) {
-  const int cpu = sched_getcpu();
-  if (!occupy_cpu(cpu).joinable()) {
-    GTEST_SKIP() << "SCHED_FIFO is not permitted";
-  }
-  const FileDescriptor root = open_file(local, O_PATH);
-  ASSERT_EQ(mount("none", local.c_str(), "tmpfs", 0, nullptr), 0);
-  pause_process("node-1");  // It has the directory's lock, so the lookup waits.
-  auto caller = std::async(std::launch::async, [&] {
-    pin_thread(cpu);
-    return FileDescriptor(openat(root.get(), "old", O_PATH | O_CLOEXEC));
-  });
-  EXPECT_TRUE(wait_for_thread('S', "fuse_lookup"));
-  std::jthread occupant = occupy_cpu(cpu);
-  signal_process("node-1", SIGCONT);
-  EXPECT_TRUE(wait_until([&] { return query_counter("node-0", "fuse.cached_entries") != 0; }));
-  auto rename = std::async(std::launch::async, try_rename, remote / "old", remote / "new", 0);
-  rename.wait_for(200ms);
-  occupant = {};
-  const FileDescriptor directory = caller.get();
-  EXPECT_EQ(rename.get(), 0);
-  EXPECT_FALSE(FileDescriptor(openat(root.get(), "old", O_PATH | O_CLOEXEC)));
-  EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
 }
 
 }  // namespace

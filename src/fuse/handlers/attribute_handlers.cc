@@ -52,7 +52,6 @@ Task<Status> serve_permission_helper(MountContext& context, Request& request) {
 
 HandlerResult GetattrHandler::serve_getattr(Request& request) {
   const NodeId node = request.get_node_id();
-  context_.entry_cache.record_request(request.get_thread_id());
   // Discarded replies would also defeat a running update of the root's permissions.
   if (is_opening_root(request.get_thread_id(), node) &&
       context_.nodes.get_node(node).permissions.is_current()) {

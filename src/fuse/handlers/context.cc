@@ -21,8 +21,7 @@ MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
       kernel_sizes(file_system, nodes, notifier, connection),
       dentry_mover(nodes, mount_root),
       move_follower(file_system, nodes, dentry_mover, invalidator),
-      entry_cache(file_system.get_move_watcher(), nodes, mount_root, move_follower,
-                  connection.get_pending_lookups()),
+      entry_cache(file_system.get_move_watcher(), nodes, mount_root, move_follower),
       rename_guard(file_system, nodes, entry_cache),
       write_limiter(file_system) {
   nodes.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);

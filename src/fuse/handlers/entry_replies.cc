@@ -49,12 +49,14 @@ void reply_with_entry(MountContext& context, Request& request, const fuse_entry_
 }
 
 void reply_with_known_node(MountContext& context, Request& request, NodeId node,
-                           const Attributes& attributes) {
+                           const Attributes& attributes, Duration entry_timeout) {
   context.file_system.add_reference(attributes.id);
   ++context.nodes.get_node(node).lookup_count;
   context.kernel_sizes.record_reply(node, attributes);
   fuse_entry_out reply{.nodeid = node, .attr = convert_to_fuse_attributes(attributes)};
   reply.attr.nlink = context.nodes.get_kernel_link_count(node, attributes.link_count);
+  reply.entry_valid = entry_timeout / std::chrono::seconds(1);
+  reply.entry_valid_nsec = (entry_timeout % std::chrono::seconds(1)).count();
   reply_with_entry(context, request, reply);
 }
 
@@ -63,9 +65,6 @@ void forget_lookups(MountContext& context, NodeId node, uint64_t count) {
     const InodeId inode = context.get_inode(node);
     context.nodes.forget_lookups(node, count);
     context.move_follower.record_forget(inode);
-    if (inode.is_directory) {
-      context.entry_cache.record_forget(node);
-    }
     context.file_system.drop_references(inode, count);
   }
 }

@@ -19,7 +19,7 @@ fuse_entry_out add_entry(MountContext& context, EntryName entry, const Attribute
 void reply_with_entry(MountContext& context, Request& request, const fuse_entry_out& reply);
 // Adds a reference of its own.
 void reply_with_known_node(MountContext& context, Request& request, NodeId node,
-                           const Attributes& attributes);
+                           const Attributes& attributes, Duration entry_timeout = {});
 
 void forget_lookups(MountContext& context, NodeId node, uint64_t count);
 

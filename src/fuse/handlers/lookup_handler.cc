@@ -1,6 +1,5 @@
 #include "fuse/handlers/lookup_handler.h"
 
-#include "fs/coherence/move_watcher.h"
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/entry_replies.h"
 
@@ -25,30 +24,27 @@ Task<Status> prepare_shared_node(MountContext& context, pid_t thread_id, EntryNa
   }
 }
 
-// Keeps the inode lock of a directory that may have no node yet, as MoveFollower does for a node.
-class TemporaryWatch : boost::noncopyable {
- public:
-  // Takes over one reference of `directory`.
-  TemporaryWatch(FileSystem& file_system, InodeId directory)
-      : file_system_(file_system), directory_(directory) {
-    file_system_.get_move_watcher().add_watch(directory_, /*is_restored=*/false);
+// Every error is EINTR, which unhashes no dentry.
+Task<Status> look_up_for_entry_cache(MountContext& context, Request& request, EntryName entry) {
+  const Credentials root_credentials;
+  const Result<Attributes> attributes = co_await context.file_system.lookup(
+      root_credentials, context.get_inode(entry.parent), entry.name);
+  if (!attributes) {
+    co_return make_error(EINTR);
   }
-  ~TemporaryWatch() {
-    file_system_.get_move_watcher().remove_watch(directory_);
-    file_system_.drop_references(directory_, 1);
+  const auto grant = context.entry_cache.grant_timeout(entry, *attributes);
+  if (grant) {
+    reply_with_known_node(context, request, grant->first, *attributes, grant->second);
   }
-
- private:
-  FileSystem& file_system_;
-  InodeId directory_;
-};
+  context.file_system.drop_references(attributes->id, 1);
+  co_return grant ? Status() : tl::unexpected(grant.error());
+}
 
 }  // namespace
 
 Task<Status> LookupHandler::serve_lookup(Request& request) {
   const pid_t thread_id = request.get_thread_id();
   const EntryName entry{request.get_node_id(), request.get_name()};
-  context_.entry_cache.record_request(thread_id);
   context_.confirmation_selector.record_lookup(thread_id, entry.parent);
   moved_directories_.erase_deferred_error(thread_id);
   Credentials caller = get_credentials(request);
@@ -82,28 +78,14 @@ Task<Status> LookupHandler::look_up_entry(Request& request, Credentials& caller,
   if (context_.dentry_mover.is_helper(thread_id)) {
     co_return co_await moved_directories_.look_up_for_mover(request, entry);
   }
+  if (context_.entry_cache.is_helper(thread_id)) {
+    co_return co_await look_up_for_entry_cache(context_, request, entry);
+  }
   CO_TRY(context_.rename_guard.begin_lookup(thread_id, entry));
   caller.is_renaming = context_.rename_guard.is_rename_target(thread_id);
   const NodeId hashed_directory = context_.nodes.find_hashed_directory(entry);
-  const InodeId parent = context_.get_inode(entry.parent);
-  InodeId watched_directory =
-      hashed_directory != 0 ? context_.get_inode(hashed_directory) : InodeId();
-  std::optional<EntryCache::Epoch> epoch = context_.entry_cache.get_grant_epoch();
-  Result<Attributes> attributes =
-      co_await context_.file_system.lookup(caller, parent, entry.name, Confirmation::kInherited);
-  // A directory without a watch can move unnoticed, so only a second read can give it a timeout.
-  std::optional<TemporaryWatch> watch;
-  if (attributes && attributes->id.is_directory && hashed_directory == 0 && epoch &&
-      EntryCache::is_stable(*attributes)) {
-    watched_directory = attributes->id;
-    watch.emplace(context_.file_system, watched_directory);
-    epoch = context_.entry_cache.get_grant_epoch();
-    attributes =
-        co_await context_.file_system.lookup(caller, parent, entry.name, Confirmation::kInherited);
-  }
-  if (attributes && attributes->id != watched_directory) {
-    epoch.reset();
-  }
+  Result<Attributes> attributes = co_await context_.file_system.lookup(
+      caller, context_.get_inode(entry.parent), entry.name, Confirmation::kInherited);
   if (!attributes && context_.rename_guard.has_restarted_create(thread_id)) {
     if (attributes.error().code == ENOENT) {
       attributes = co_await look_up_restarted_create(caller, entry);
@@ -126,8 +108,7 @@ Task<Status> LookupHandler::look_up_entry(Request& request, Credentials& caller,
     context_.file_system.drop_references(attributes->id, 1);
     co_return {};
   }
-  const Status status =
-      co_await reply_to_lookup(request, entry, *attributes, start_time, hashed_directory, epoch);
+  const Status status = co_await reply_to_lookup(request, entry, *attributes, start_time);
   if (!status) {
     context_.file_system.drop_references(attributes->id, 1);
   }
@@ -136,9 +117,7 @@ Task<Status> LookupHandler::look_up_entry(Request& request, Credentials& caller,
 
 Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
                                             const Attributes& attributes,
-                                            NodeTable::Clock::time_point start_time,
-                                            NodeId hashed_directory,
-                                            std::optional<EntryCache::Epoch> epoch) {
+                                            NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = request.get_thread_id();
   NodeTable::Reuse reuse = select_node_reuse(attributes, /*is_lookup=*/true);
   if (const KernelNode* node = context_.nodes.find_node(entry, attributes.id, reuse)) {
@@ -175,14 +154,12 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
     }
   }
   moved_directories_.record_lookup_result(thread_id, entry, attributes.id, start_time);
-  fuse_entry_out reply = add_entry(context_, entry, attributes, reuse);
-  // The watch of `hashed_directory` has ended if the kernel has forgotten that node.
-  if (attributes.id.is_directory && (hashed_directory == 0 || hashed_directory == reply.nodeid)) {
-    reply.entry_valid =
-        context_.entry_cache.grant_timeout(thread_id, reply.nodeid, attributes, epoch).count();
-  }
+  const fuse_entry_out reply = add_entry(context_, entry, attributes, reuse);
   reply_with_entry(context_, request, reply);
   context_.rename_guard.record_reply(thread_id, reply.nodeid, attributes);
+  if (attributes.id.is_directory) {
+    context_.entry_cache.count_lookup(reply.nodeid);
+  }
   co_return {};
 }
 

@@ -21,8 +21,7 @@ class LookupHandler {
   Task<Status> look_up_entry(Request& request, Credentials& caller, EntryName entry,
                              NodeTable::Clock::time_point start_time);
   Task<Status> reply_to_lookup(Request& request, EntryName entry, const Attributes& attributes,
-                               NodeTable::Clock::time_point start_time, NodeId hashed_directory,
-                               std::optional<EntryCache::Epoch> epoch);
+                               NodeTable::Clock::time_point start_time);
 
   MountContext& context_;
   MovedDirectories& moved_directories_;

@@ -1,13 +1,14 @@
 #include "fuse/names/entry_cache.h"
 
+#include <linux/openat2.h>
+
 #include <algorithm>
-#include <ranges>
+#include <bit>
+#include <map>
 
 #include "base/counter.h"
 #include "fuse/nodes/node_opener.h"
 #include "fuse/process/blocking_call.h"
-#include "fuse/process/lookup_progress.h"
-#include "fuse/process/thread_map.h"
 
 namespace tandemfs {
 namespace {
@@ -15,26 +16,25 @@ namespace {
 using namespace std::chrono_literals;
 
 // Also the longest delay of a change, if no path leads the helper to the mount.
-constexpr std::chrono::seconds kEntryTimeout = 2s;
-// After such a delay, so that not every further change has it too.
-constexpr Duration kSuspensionTime = 60s;
-// A timeout costs the directory's next change a helper thread, which is as much as 12 lookups. That
-// change is likely for a directory that has just been created or moved.
-constexpr Duration kMinUnchangedTime = 5s;
+constexpr Duration kEntryTimeout = 2s;
+// A helper costs about as much CPU time as 20 lookups, and this rate saves 96 in a timeout.
 constexpr Duration kCountInterval = 250ms;
 constexpr uint32_t kMinLookupCount = 12;
-// These two limit the work of a revocation and of a grant.
-constexpr size_t kMaxRecentGrantCount = 8192;
-constexpr size_t kMaxRemovedDirectoryCount = 64;
+// For an entry that has just lost its timeout, by the expiry or by another thread's reply.
+constexpr uint32_t kMinRenewalLookupCount = 3;
+// These limit the cost of timeouts that are of no use: one helper for each interval, after a burst.
+constexpr Duration kHelperInterval = 125ms;
+constexpr int kHelperBurstCount = 8;
+constexpr size_t kMaxCallCount = 32;
 // How long a rename can take from its use of a cached source to the lookup of its target.
-constexpr Duration kRevocationRetention = 60s;
-constexpr EntryCache::Timestamp kMaxTimestamp{EntryCache::TimePoint::max(), UINT64_MAX};
+constexpr Duration kGrantRetention = 60s;
+constexpr size_t kMaxRevokedGrantCount = 256;
 
 std::counting_semaphore<> revocation_thread_slots(kMaxMountPointCount);
 
+Counter helper_count("fuse.entry_cache_helpers");
 Counter grant_count("fuse.cached_entries");
 Counter revocation_count("fuse.revoked_entries");
-Counter lookup_wait_count("fuse.waits_for_pending_lookups");
 Counter expiry_wait_count("fuse.waits_for_entry_expiry");
 
 EntryCache::TimePoint compute_end_time() {
@@ -51,70 +51,37 @@ bool clear_timeouts(const MountRoot& root, const std::vector<NodeId>& ids) {
 }  // namespace
 
 EntryCache::EntryCache(MoveWatcher& watcher, const NodeTable& nodes, const MountRoot& root,
-                       const MoveFollower& follower, PendingLookups& pending_lookups)
-    : watcher_(watcher),
-      nodes_(nodes),
-      root_(root),
-      follower_(follower),
-      pending_lookups_(pending_lookups) {
+                       const MoveFollower& follower)
+    : watcher_(watcher), nodes_(nodes), root_(root), follower_(follower) {
   watcher_.add_entry_cache(*this);
 }
 
 EntryCache::~EntryCache() { watcher_.remove_entry_cache(*this); }
 
-void EntryCache::record_forget(NodeId id) {
-  if (nodes_.find_node(id) == nullptr) {
-    grants_.erase(id);
-    removed_directories_.erase(id);
+void EntryCache::count_lookup(NodeId id) {
+  const KernelNode* const node = nodes_.find_node(id);
+  if (!on_grant || node == nullptr || node->is_changing_name) {
+    return;
   }
-}
-
-std::optional<EntryCache::Epoch> EntryCache::get_grant_epoch() const {
-  return on_grant && !is_revoking_ && watcher_.has_all_guards() && follower_.is_idle()
-             ? std::optional(epoch_)
-             : std::nullopt;
-}
-
-bool EntryCache::is_stable(const Attributes& directory) {
-  return get_wall_time_ns() - directory.change_time_ns >= kMinUnchangedTime.count();
-}
-
-std::chrono::seconds EntryCache::grant_timeout(pid_t thread_id, NodeId id, const Attributes& found,
-                                               std::optional<Epoch> epoch) {
   const TimePoint now = CoarseClock::now();
   if (now >= count_end_time_) {
-    erase_expired_records(now);
+    lookup_counts_.clear();
+    count_end_time_ = now + kCountInterval;
   }
-  const KernelNode& node = nodes_.get_node(id);
-  const size_t index = get_slot_index(thread_id);
-  if (!is_worth_caching(id, found, now) || !epoch || epoch != get_grant_epoch() ||
-      now < suspension_end_time_ || recent_grants_.size() >= kMaxRecentGrantCount ||
-      !is_cacheable(node) || !try_free_slot(index) ||
-      caller_filter_.is_inspection_denied(thread_id)) {
-    return {};
+  if (const uint32_t count = ++lookup_counts_[id];
+      count >= kMinRenewalLookupCount && now >= next_helper_time_ &&
+      (!helper_ || helper_->is_finished) && count >= get_min_lookup_count(id, now) &&
+      may_grant_timeouts()) {
+    start_helper(now);
   }
-  std::shared_ptr<Grant>& grant = grants_[id];
-  if (!grant || !grant->is_live(now)) {
-    grant = recent_grants_.emplace_back(std::make_shared<Grant>());
-  }
-  static_cast<Entry&>(*grant) = {id, node.parent, node.name, found.change_time_ns};
-  ++grant->pending_count;
-  slot_grants_[index] = grant;
-  pending_lookups_[index] = {thread_id, id};
-  grant_count.add();
-  on_grant(id);
-  return kEntryTimeout;
 }
 
-bool EntryCache::is_worth_caching(NodeId id, const Attributes& found, TimePoint now) {
-  if (is_stable(found)) {
-    return true;
-  }
-  // Its timeout has just expired, or a reply without one has replaced it.
-  const auto grant = grants_.find(id);
-  return (grant != grants_.end() && !grant->second->is_revoked &&
-          grant->second->is_live(now - kCountInterval)) ||
-         ++lookup_counts_[id] >= kMinLookupCount;
+uint32_t EntryCache::get_min_lookup_count(NodeId id, TimePoint now) const {
+  const auto found = grants_.find(id);
+  return found != grants_.end() && !found->second->is_revoked &&
+                 found->second->end_time.load() > now - kCountInterval
+             ? kMinRenewalLookupCount
+             : kMinLookupCount;
 }
 
 bool EntryCache::is_cacheable(const KernelNode& node) const {
@@ -124,57 +91,143 @@ bool EntryCache::is_cacheable(const KernelNode& node) const {
 }
 
 bool EntryCache::has_removed_descendant(NodeId id) const {
-  return removed_directories_.size() > kMaxRemovedDirectoryCount ||
-         std::ranges::any_of(removed_directories_,
+  return std::ranges::any_of(removed_directories_,
                              [&](NodeId removed_id) { return nodes_.is_ancestor(id, removed_id); });
 }
 
-// A thread whose call has ended with the lookup may never send another request.
-bool EntryCache::try_free_slot(size_t index) {
-  const PendingLookup& lookup = pending_lookups_[index];
-  if (lookup.thread_id != 0 && has_thread_exited(lookup.thread_id)) {
-    finish_lookup(index);
-  }
-  return lookup.thread_id == 0;
+bool EntryCache::may_grant_timeouts() const {
+  return !is_revoking_ && watcher_.has_all_guards() && follower_.is_idle();
 }
 
-void EntryCache::finish_lookup(size_t index) {
-  const NodeId id = std::exchange(pending_lookups_[index], {}).node;
-  if (const std::shared_ptr<Grant> grant = std::move(slot_grants_[index])) {
-    --grant->pending_count;
-    grant->end_time = compute_end_time();
-  } else if (const auto restored = grants_.find(id); restored != grants_.end()) {
-    restored->second->end_time = compute_end_time();
+void EntryCache::start_helper(TimePoint now) {
+  next_helper_time_ =
+      std::max(next_helper_time_, now - kHelperBurstCount * kHelperInterval) + kHelperInterval;
+  boost::unordered::erase_if(grants_, [&](const auto& entry) {
+    return entry.second->end_time.load() < now - kGrantRetention;
+  });
+  while (!revoked_grants_.empty() &&
+         revoked_grants_.front()->end_time.load() < now - kGrantRetention) {
+    revoked_grants_.pop_front();
+  }
+  erase_forgotten_directories();
+  const auto helper = std::make_shared<Helper>();
+  // The directories of one path, or of one rename, then also expire together.
+  for (const auto& [id, count] : lookup_counts_) {
+    if (const KernelNode* node = nodes_.find_node(id);
+        node != nullptr && 3 * count >= get_min_lookup_count(id, now) && is_cacheable(*node) &&
+        !plan_calls(id, now, /*depth=*/0, helper->calls)) {
+      break;
+    }
+  }
+  for (const std::shared_ptr<Grant>& call : helper->calls) {
+    lookup_counts_.erase(call->node);
+  }
+  if (!helper->calls.empty() &&
+      start_helper_thread([root = root_, helper] { run_helper(root, *helper); })) {
+    helper_count.add();
+    helper_ = helper;
   }
 }
 
-void EntryCache::erase_expired_records(TimePoint now) {
-  count_end_time_ = now + kCountInterval;
-  lookup_counts_.clear();
-  std::erase_if(recent_grants_, [&](const auto& grant) { return !grant->is_live(now); });
+// Opening a directory by its ID would end its timeout, so the helper walks through the cached ones.
+// It revalidates only a dentry that a caller has revalidated since its last change. Another may yet
+// be moved by a local rename, and the reply would unhash it.
+bool EntryCache::plan_calls(NodeId id, TimePoint now, size_t depth, Grants& calls) const {
+  if (std::ranges::any_of(calls, [&](const auto& call) { return call->node == id; })) {
+    return true;
+  }
+  const KernelNode& node = nodes_.get_node(id);
+  const auto grant = grants_.find(id);
+  const bool is_walked =
+      depth < kMaxCallCount / 2 && is_cacheable(node) &&
+      (lookup_counts_.contains(id) || (grant != grants_.end() && !grant->second->is_revoked &&
+                                       grant->second->end_time.load() > now));
+  if ((is_walked && !plan_calls(node.parent, now, depth + 1, calls)) ||
+      calls.size() == kMaxCallCount) {
+    return false;
+  }
+  const auto call = calls.emplace_back(std::make_shared<Grant>());
+  call->node = id;
+  call->parent = is_walked ? node.parent : 0;
+  call->name = node.name;
+  return true;
+}
+
+// Each call has one component, so that it cannot block after it has received a timeout.
+void EntryCache::run_helper(const MountRoot& root, Helper& helper) {
+  helper.thread_id = gettid();
+  std::map<NodeId, FileDescriptor> directories;
+  for (const std::shared_ptr<Grant>& call : helper.calls) {
+    directories[call->node] =
+        call->parent == 0 ? open_by_node_id(root, call->node)
+                          : resolve_path(directories[call->parent], call->name, RESOLVE_NO_XDEV);
+    call->end_time = compute_end_time();
+  }
+  helper.thread_id = -1;
+  helper.is_finished = true;
+}
+
+Result<std::pair<NodeId, Duration>> EntryCache::grant_timeout(EntryName entry,
+                                                              const Attributes& found) {
+  const auto call = std::ranges::find_if(helper_->calls, [&](const auto& planned) {
+    return entry == EntryName{planned->parent, planned->name};
+  });
+  const KernelNode* const node =
+      call != helper_->calls.end() ? nodes_.find_node((*call)->node) : nullptr;
+  if (node == nullptr || node->inode != found.id || node->get_entry_name() != entry ||
+      helper_->is_cancelled || !is_cacheable(*node) || !may_grant_timeouts()) {
+    return make_error(EINTR);
+  }
+  grant_count.add();
+  on_grant(node->id);
+  (*call)->change_time_ns = found.change_time_ns;
+  grants_[node->id] = *call;
+  return std::pair(node->id, kEntryTimeout);
 }
 
 void EntryCache::restore_grant(const KernelNode& node) {
-  const auto grant = grants_[node.id] =
-      std::make_shared<Grant>(Entry{node.id, node.parent, node.name}, compute_end_time());
-  revoke_grant(grant);
+  const auto grant = grants_[node.id] = std::make_shared<Grant>();
+  grant->node = node.id;
+  grant->parent = node.parent;
+  grant->name = node.name;
+  grant->end_time = compute_end_time();
+  record_revoked_grant(grant);
+  end_timeout(grant);
   has_unlocked_entries_ = true;
 }
 
 void EntryCache::record_removed_directory(NodeId id) {
+  if (!removed_directories_.insert(id).second) {
+    return;
+  }
+  // A sweep at each power of 2 takes constant time for each insertion.
+  if (std::has_single_bit(removed_directories_.size())) {
+    erase_forgotten_directories();
+  }
   // A move in progress can give it any ancestors.
-  if (removed_directories_.insert(id).second) {
-    ++epoch_;
-    end_all_timeouts();
+  end_all_timeouts();
+}
+
+void EntryCache::end_all_timeouts() {
+  for (const auto& [id, grant] : grants_) {
+    end_timeout(grant);
   }
 }
 
+void EntryCache::erase_forgotten_directories() {
+  boost::unordered::erase_if(removed_directories_,
+                             [&](NodeId id) { return nodes_.find_node(id) == nullptr; });
+}
+
 void EntryCache::start_revocation(InodeId directory) {
-  ++epoch_;
+  if (helper_) {
+    helper_->is_cancelled = true;
+  }
   for (const NodeId id : nodes_.find_nodes_of_inode(directory)) {
     lookup_counts_.erase(id);
     if (const auto found = grants_.find(id); found != grants_.end()) {
-      revoke_grant(found->second);
+      record_revoked_grant(found->second);
+      end_timeout(found->second);
     }
     // A call whose parent is the directory itself waits for its move in GETATTR.
     if (nodes_.get_node(id).child_count == 0) {
@@ -184,9 +237,10 @@ void EntryCache::start_revocation(InodeId directory) {
       end_all_timeouts();
       continue;
     }
-    erase_expired_records(CoarseClock::now());
-    for (const std::shared_ptr<Grant>& grant : recent_grants_) {
-      if (nodes_.is_ancestor(grant->node, id) || nodes_.is_ancestor(id, grant->node)) {
+    const TimePoint now = CoarseClock::now();
+    for (const auto& [other_id, grant] : grants_) {
+      if (grant->end_time.load() > now && other_id != id &&
+          (nodes_.is_ancestor(other_id, id) || nodes_.is_ancestor(id, other_id))) {
         end_timeout(grant);
       }
     }
@@ -194,51 +248,46 @@ void EntryCache::start_revocation(InodeId directory) {
 }
 
 void EntryCache::handle_lost_locks() {
-  ++epoch_;
+  if (helper_) {
+    helper_->is_cancelled = true;
+  }
   lookup_counts_.clear();
   for (const auto& [id, grant] : grants_) {
-    revoke_grant(grant);
+    record_revoked_grant(grant);
+    end_timeout(grant);
   }
   has_unlocked_entries_ = is_revoking_;
 }
 
-void EntryCache::revoke_grant(const std::shared_ptr<Grant>& grant) {
-  end_timeout(grant);
-  const TimePoint min_time = CoarseClock::now() - kRevocationRetention;
-  if (std::exchange(grant->is_revoked, true) || !grant->is_live(min_time)) {
+void EntryCache::record_revoked_grant(const std::shared_ptr<Grant>& grant) {
+  if (std::exchange(grant->is_revoked, true)) {
     return;
   }
-  while (!revocations_.empty() && revocations_.front().end.time < min_time) {
-    revocations_.pop_front();
+  if (revoked_grants_.size() == kMaxRevokedGrantCount) {
+    revoked_grants_.erase(std::ranges::min_element(
+        revoked_grants_, {}, [](const auto& revoked) { return revoked->end_time.load(); }));
   }
-  revocations_.push_back({grant, is_revoking_ ? kMaxTimestamp : get_timestamp()});
+  revoked_grants_.push_back(grant);
+  revoked_end_time_ =
+      std::max(revoked_end_time_, std::min(grant->end_time.load(), CoarseClock::now()));
 }
 
-std::vector<EntryCache::Entry> EntryCache::list_revoked_entries(Timestamp start) const {
+std::vector<EntryCache::Entry> EntryCache::list_revoked_entries(TimePoint start_time) const {
   std::vector<Entry> entries;
-  for (const Revocation& revocation : std::views::reverse(revocations_)) {
-    if (revocation.end.epoch <= start.epoch) {
-      break;
-    }
-    if (revocation.grant->pending_count != 0 || revocation.grant->end_time >= start.time) {
-      entries.push_back(*revocation.grant);
+  for (const std::shared_ptr<Grant>& grant : revoked_grants_) {
+    if (grant->end_time.load() >= start_time) {
+      entries.push_back({grant->node, grant->parent, grant->name, grant->change_time_ns});
     }
   }
   return entries;
 }
 
 void EntryCache::end_timeout(const std::shared_ptr<Grant>& grant) {
-  if (grant->is_live(CoarseClock::now()) && !std::exchange(grant->is_ending, true)) {
-    queued_grants_.push_back(grant);
+  if (grant->end_time.load() > CoarseClock::now()) {
+    pending_grants_.push_back(grant);
     if (!std::exchange(is_revoking_, true)) {
-      tasks_.spawn(end_queued_timeouts());
+      tasks_.spawn(end_pending_timeouts());
     }
-  }
-}
-
-void EntryCache::end_all_timeouts() {
-  for (const std::shared_ptr<Grant>& grant : recent_grants_) {
-    end_timeout(grant);
   }
 }
 
@@ -248,59 +297,42 @@ Task<> EntryCache::wait_for_revocation() {
   }
 }
 
-Task<> EntryCache::end_queued_timeouts() {
-  while (!queued_grants_.empty()) {
-    co_await end_timeouts(std::exchange(queued_grants_, {}));
+Task<> EntryCache::end_pending_timeouts() {
+  while (!pending_grants_.empty()) {
+    co_await end_timeouts(std::exchange(pending_grants_, {}));
   }
-  ++epoch_;
-  for (Revocation& revocation : std::views::reverse(revocations_)) {
-    if (revocation.end.epoch != kMaxTimestamp.epoch) {
-      break;
-    }
-    revocation.end = get_timestamp();
-  }
+  revoked_end_time_ = CoarseClock::now();
   is_revoking_ = has_unlocked_entries_ = false;
   revocation_finished_.notify_all();
 }
 
-// No slot is filled meanwhile.
-Task<> EntryCache::wait_for_pending_lookups() {
-  for (size_t index = 0; index < slot_grants_.size(); ++index) {
-    const PendingLookup& lookup = pending_lookups_[index];
-    if (lookup.thread_id == 0 || (slot_grants_[index] && !slot_grants_[index]->is_ending)) {
-      continue;
-    }
-    lookup_wait_count.add();
-    std::function<bool()> is_free = [&] { return lookup.thread_id == 0; };
-    co_await wait_until_lookup_is_finished(lookup.thread_id, std::move(is_free));
-    finish_lookup(index);
-  }
-}
-
 Task<> EntryCache::end_timeouts(Grants grants) {
-  co_await wait_for_pending_lookups();
   std::vector<NodeId> ids;
   TimePoint end_time;
   for (const std::shared_ptr<Grant>& grant : grants) {
-    end_time = std::max(end_time, grant->end_time);
-    ids.push_back(grant->node);
+    while (grant->end_time.load() == TimePoint::max()) {
+      co_await sleep_for(kBlockingCallPollInterval);
+    }
+    if (grant->end_time.load() > CoarseClock::now()) {
+      end_time = std::max(end_time, grant->end_time.load());
+      ids.push_back(grant->node);
+    }
+  }
+  if (ids.empty()) {
+    co_return;
   }
   revocation_count.add(ids.size());
   auto clear = std::bind_front(clear_timeouts, root_, std::move(ids));
   const std::optional<bool> is_cleared = co_await run_blocking_call(
       revocation_thread_slots, get_time() + (end_time - CoarseClock::now()), std::move(clear));
-  if (is_cleared != true) {
+  if (!is_cleared.value_or(false)) {
     expiry_wait_count.add();
-    if (is_cleared) {
-      suspension_end_time_ = CoarseClock::now() + kSuspensionTime;
-    }
     while (CoarseClock::now() < end_time) {
       co_await sleep_for(std::max(end_time - CoarseClock::now(), CoarseClock::kTimeoutError));
     }
   }
   for (const std::shared_ptr<Grant>& grant : grants) {
-    grant->end_time = std::min(grant->end_time, CoarseClock::now());
-    grant->is_ending = false;
+    grant->end_time = std::min(grant->end_time.load(), CoarseClock::now());
   }
 }
 

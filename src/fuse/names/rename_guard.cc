@@ -17,6 +17,8 @@ constexpr Duration kRestartedCreateLifetime = std::chrono::seconds(10);
 // One without the parent's i_rwsem, and one with it.
 constexpr int kMaxCreateLookupCount = 2;
 constexpr int kMaxSnapshotAttemptCount = 1000;
+// From the use of a cached entry to the next lookup, if an earlier process had the call's requests.
+constexpr Duration kMaxFirstLookupDelay = std::chrono::seconds(2);
 
 Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
@@ -44,12 +46,16 @@ Task<bool> may_be_target_lookup(pid_t thread_id, const SystemCall& call, std::st
 Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   const bool is_known = histories_.contains(thread_id);
   History& history = histories_[thread_id];
+  const CoarseClock::time_point now = CoarseClock::now();
+  const bool has_request = history.request_time != CoarseClock::time_point();
+  const auto request_time = has_request ? history.request_time : now - kMaxFirstLookupDelay;
   history.has_unknown_start = !is_known;
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   const bool is_adjacent = !std::exchange(history.has_permission_check, false);
   history.is_repeated = is_adjacent && entry == history.current.get_entry_name();
-  history.source_time = history.is_repeated ? history.previous_request_time : history.request_time;
-  history.previous_request_time = std::exchange(history.request_time, entry_cache_.get_timestamp());
+  history.source_time = history.is_repeated ? history.previous_request_time : request_time;
+  history.previous_request_time = request_time;
+  history.request_time = now;
   if (history.current.node != 0) {
     history.repeated_node = history.current.node;
   }
@@ -192,7 +198,7 @@ tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
 void RenameGuard::record_permission_check(pid_t thread_id) {
   History& history = histories_[thread_id];
   history.has_permission_check = true;
-  history.request_time = entry_cache_.get_timestamp();
+  history.request_time = CoarseClock::now();
 }
 
 bool RenameGuard::is_restarted(pid_t thread_id) const {

@@ -132,9 +132,10 @@ class RenameGuard {
     bool has_unknown_start = false;
     bool has_unknown_previous = false;  // The same, but a repetition of `current` keeps it.
     // Of the thread's latest request, and of the one before that.
-    EntryCache::Timestamp request_time;
-    EntryCache::Timestamp previous_request_time;
-    EntryCache::Timestamp source_time;  // The earliest use of the source, if `current` is a target.
+    CoarseClock::time_point request_time;
+    CoarseClock::time_point previous_request_time;
+    CoarseClock::time_point
+        source_time;  // The earliest use of the source, if `current` is a target.
     bool is_restarted = false;
     bool may_restart = true;
     bool has_symbolic_link = false;

@@ -29,8 +29,6 @@ class CallerFilter {
  public:
   // Logs the remedy for a refusal, at most once a minute.
   bool must_refuse(ByteSpan request);
-  // Requires a thread with an unanswered request.
-  bool is_inspection_denied(uint32_t thread_id);
 
  private:
   struct InspectedThread {
@@ -38,6 +36,7 @@ class CallerFilter {
     Instant expiry_time;
   };
 
+  bool is_inspection_denied(uint32_t thread_id);
   void record_refusal(const fuse_in_header& header, std::string_view explanation);
 
   std::array<InspectedThread, 256> inspected_threads_;  // Indexed by the thread ID's low bits.

@@ -10,10 +10,6 @@
 
 namespace tandemfs {
 
-inline bool has_thread_exited(pid_t thread_id) {
-  return sched_getscheduler(thread_id) < 0 && errno == ESRCH;
-}
-
 template <typename Value>
 class ThreadMap : boost::unordered_flat_map<pid_t, Value> {
   using Map = boost::unordered_flat_map<pid_t, Value>;
@@ -26,8 +22,9 @@ class ThreadMap : boost::unordered_flat_map<pid_t, Value> {
   // An insertion invalidates all references.
   Value& operator[](pid_t thread_id) {
     if (size() >= sweep_size_ && !contains(thread_id)) {
-      boost::unordered::erase_if(static_cast<Map&>(*this),
-                                 [](const auto& entry) { return has_thread_exited(entry.first); });
+      boost::unordered::erase_if(static_cast<Map&>(*this), [](const auto& entry) {
+        return sched_getscheduler(entry.first) < 0 && errno == ESRCH;
+      });
       sweep_size_ = std::max(kMinSweepSize, 2 * size());
       Map::rehash(0);  // Returns the memory of a burst of threads.
     }

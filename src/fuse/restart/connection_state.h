@@ -13,7 +13,6 @@
 #include "fs/coherence/restart_state.h"
 #include "fuse/nodes/mount_root.h"
 #include "fuse/nodes/node_table.h"
-#include "fuse/nodes/pending_lookup.h"
 #include "fuse/protocol/kernel_protocol.h"
 #include "fuse/restart/listing_table.h"
 #include "fuse/restart/message_store.h"
@@ -137,7 +136,6 @@ class ConnectionState {
   NodeId get_max_node_id() const { return fields_->max_node_id; }
   const SharedTable<NodeRecord>& get_nodes() const { return nodes_; }
   const SharedTable<HandleRecord>& get_handles() const { return handles_; }
-  PendingLookups& get_pending_lookups() { return fields_->pending_lookups; }
   ListingTable& get_listings() { return listings_; }
 
  private:
@@ -148,7 +146,6 @@ class ConnectionState {
     std::array<uint8_t, 256> init_request;
     size_t init_request_bytes;
     bool is_reading;  // The read buffer may hold a request that is not recorded completely.
-    PendingLookups pending_lookups;
   };
 
   // Has no further effect if it is repeated. Returns whether the request needs a record.
