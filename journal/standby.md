@@ -18,6 +18,9 @@ the fence. Three waits each used most of that: noticing the failure, the 3 s, an
 Safety does not depend on any of this. Two more conditions protect hosts from a wrong fence command: the device must hold the lock servers'
 volume and their high-water marks, and the owner record must name a block server that has two addresses. So `fsck --repair` is never powered off.
 
+An independent test upgraded the lock servers first, across a change of the block protocol. They reported the owner as silent, and the two healthy hosts fenced each other three times in 11 s.
+A refusal for the version now counts as an answer.
+
 A third host was left out. Two standbys would both fence the owner and not each other, and only the lease would separate them.
 
 ## The lease after the fence

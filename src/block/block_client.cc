@@ -496,7 +496,9 @@ class OwnerSearch {
     }
     Error combined{errors_.begin()->second.code, {}};
     for (const auto& [index, error] : errors_) {
-      combined.code = error.code == EACCES || error.code == EPROTO ? error.code : combined.code;
+      if (error.code == EACCES || error.code == EPROTO || error.code == EPROTONOSUPPORT) {
+        combined.code = error.code;  // A server has answered.
+      }
       combined.message += (index == 0 ? "" : "; ") + error.to_string();
     }
     co_return tl::unexpected(std::move(combined));

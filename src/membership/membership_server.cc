@@ -307,6 +307,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   Task<Status> connect_and_coordinate() {
     auto array = co_await BlockClient::connect_to_owner(network_, config_.list_block_servers(),
                                                         timing_.lease);
+    standby_witness_.set_version_refused(!array && array.error().code == EPROTONOSUPPORT);
     if (!array) {
       // Once the address and the key have worked, the same errors come from a restart.
       if (!has_connected_ && (array.error().code == EACCES || array.error().code == EPROTO)) {

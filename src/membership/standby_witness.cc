@@ -1,5 +1,7 @@
 #include "membership/standby_witness.h"
 
+#include <utility>
+
 namespace tandemfs {
 
 StandbyWitness::StandbyWitness(const ClusterConfig& config, PeerTable& peers)
@@ -15,10 +17,19 @@ Task<> StandbyWitness::watch_owner(BlockClient& owner, uint64_t volume_id) {
   }
 }
 
+void StandbyWitness::set_version_refused(bool is_refused) {
+  if (std::exchange(is_version_refused_, is_refused)) {
+    owner_reply_time_ = peers_.get_listening_time();
+  }
+}
+
 void StandbyWitness::answer_query(Peer& peer, const StandbyQuery& query,
                                   const HighWaterMark& mark) {
   const Duration now = peers_.get_listening_time();
   peer.heartbeat_time = now;
+  if (is_version_refused_) {
+    owner_reply_time_ = now;
+  }
   if (!query.address.to_string().empty()) {
     latest_query_ = query;
     latest_query_time_ = now;

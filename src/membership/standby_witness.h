@@ -13,6 +13,8 @@ class StandbyWitness {
 
   // Pings through `owner` until that connection fails.
   Task<> watch_owner(BlockClient& owner, uint64_t volume_id);
+  // Follows each connection attempt. An owner of another protocol version has not failed.
+  void set_version_refused(bool is_refused);
   void answer_query(Peer& peer, const StandbyQuery& query, const HighWaterMark& mark);
   // Whether a standby is configured, and none is able to take over.
   bool is_standby_missing();
@@ -24,6 +26,7 @@ class StandbyWitness {
   const MembershipTiming timing_;
   PeerTable& peers_;
   uint64_t volume_id_ = 0;
+  bool is_version_refused_ = false;
   StandbyQuery latest_query_;
   // In PeerTable::get_listening_time, so that a pause of this process is not the owner's silence.
   Duration latest_query_time_{};

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "cluster/loop_device.h"
+#include "cluster/next_build.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -179,6 +180,25 @@ TEST_F(StandbyTest, PausedOwnerExitsWhenItResumes) {
   wait_for_process_exit("block");
   EXPECT_THAT(read_log("block"), HasSubstr("was taken over by"));
   expect_call_completes();
+}
+
+TEST_F(StandbyTest, OwnerOfAnotherProtocolVersionIsFencedOnlyAfterItHasDied) {
+  set_up_hosts();
+  const Path program = get_directory() / "next-tandemfs";
+  install_file(program, make_next_build([](Versions& versions) { ++versions.block_extension; }));
+  kill_processes({"lock-0", "lock-1", "lock-2"});
+  signal_process("second-block", SIGSTOP);
+  for (const std::string id : {"0", "1", "2"}) {
+    write_file(get_directory() / "log" / ("lock-" + id + ".log"), "");
+    start_daemon("lock-" + id, {"lock-server", "--id", id},
+                 {"sh", "-c", R"(shift; exec "$0" "$@")", program});
+    ASSERT_TRUE(wait_for_log("lock-" + id, "will reconnect"));
+  }
+  std::filesystem::remove(fenced_hosts_path);
+  signal_process("second-block", SIGCONT);
+  EXPECT_FALSE(wait_until([&] { return exists(fenced_hosts_path); }, 3s));
+  kill_processes({"block"});
+  EXPECT_TRUE(wait_until([&] { return exists(fenced_hosts_path); }));
 }
 
 TEST_F(StandbyTest, RefusesToStartWithoutAFenceOrASharedDevice) {
