@@ -37,6 +37,20 @@ on a machine with a load average of 50 to 85; the runs with and without the cach
 
 **Only a helper thread gets a timeout**, so the node knows when it has started. Other replies have timeout 0, which can only shorten it.
 
+A mock FUSE server decided that, on Linux 6.1, 6.12 and 6.18. A caller was starved between the reply and its wakeup, the server revoked the timeout, and then the directory changed:
+
+| Timeout given in | Revocation | Next call |
+| --- | --- | --- |
+| Any LOOKUP, for the entry | Waiting for the timeout, or `FUSE_EXPIRE_ONLY` | **Stale** |
+| The same | `FUSE_NOTIFY_INVAL_ENTRY` | Right, but it waits for the parent's lock and detaches mounts |
+| The same | `FUSE_NOTIFY_INC_EPOCH` | Right, but it detaches mounts, and gives EINVAL on 6.1 and 6.12 |
+| Any GETATTR, for the mode | Waiting | **Stale** |
+| Any GETATTR, or a cached ACL | `FUSE_NOTIFY_INVAL_INODE` | Right |
+| The LOOKUP of a new inode, for the mode | The same | **Stale**: the notification gets ENOENT |
+| **Only a helper thread's LOOKUP** | Waiting for its call, and then for the timeout | Right, whichever thread is starved |
+
+Under repeated starvation, timeouts for any caller gave 55,940 stale results in 2.3 million calls. Those for a helper thread alone gave none in 1.0 million calls and 2,710 changes.
+
 ### Which lock
 
 | Option | Verdict |

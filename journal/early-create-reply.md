@@ -24,6 +24,21 @@ The kernel does not document that GETATTR. Each node process checks it on a priv
 The CREATE's restart record outlives its reply. The next process keeps it only if the handle is open and the creator's GETATTR is unanswered.
 Without that condition, a crash directly after a repetition had returned EEXIST would create the file for a call that had failed.
 
+## The mock that decided it
+
+A mock FUSE server with a 1 ms flush and no filesystem work came first. These are deliveries a second of one mount with 16 threads and shared directories,
+as medians on six CPUs of a shared machine with Linux 6.18. Load spikes cost up to 30%.
+
+| Mock | Wait in CREATE | Wait in GETATTR |
+| --- | --- | --- |
+| Nothing cached; flushes overlap | 410 | **770** |
+| Directories cached | 410 | 745 |
+| Cached; each negative LOOKUP takes 0.1 ms | 370 | 610 |
+| Cached; one flush at a time | 295 | 510 |
+| The same, but other changes wait up to 0.5 ms for a RENAME to start the flush | 335 | 690 |
+
+That leaves 0.3 ms of slack for each delivery at 625 a second. So a RENAME must not queue behind another flush, and most lock round trips must stay outside the kernel's locks.
+
 ## Options
 
 | Option | Why not |
