@@ -474,5 +474,27 @@ TEST_F(MovedDirectoryTest, DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName) 
   }
 }
 
+// Bug 421. The failed rename unhashes "outer", so a helper restores that entry during the next call.
+TEST_F(MovedDirectoryTest, RenameIntoADescendantThatHasJustBeenReplacedGivesEnoent) {
+  for (int round = 0; round < 60 && !HasFailure(); ++round) {
+    const Path base = std::to_string(round);
+    create_directories(remote / base / "outer/inner/replaced");
+    create_directories(remote / base / "parent/moved");
+    const FileDescriptor parent = open_file(local / base, O_PATH);
+    const FileDescriptor replaced = open_file(local / base / "outer/inner/replaced", O_PATH);
+    const FileDescriptor moved = open_file(local / base / "parent/moved", O_PATH);
+    auto move = std::async(std::launch::async, try_rename, remote / base / "parent/moved",
+                           remote / base / "outer/inner/replaced", 0);
+    int error = ENOTEMPTY;
+    while (error == ENOTEMPTY) {
+      error = try_rename(local / base / "parent/moved", local / base / "outer");
+    }
+    ASSERT_EQ(error, ENOENT) << "round " << round;
+    EXPECT_EQ(get_errno(renameat(parent.get(), "outer", replaced.get(), "target")), ENOENT)
+        << "round " << round;
+    EXPECT_EQ(move.get(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace tandemfs

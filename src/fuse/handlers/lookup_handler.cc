@@ -145,6 +145,9 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
       context_.file_system.drop_references(attributes.id, 1);
       co_return {};
     }
+    if (context_.rename_guard.is_restarted(thread_id)) {
+      co_await context_.rename_guard.repeat_ancestry_check(thread_id, attributes.id);
+    }
   }
   if (reuse == NodeTable::Reuse::kOldestOfInode) {
     if (co_await context_.rename_guard.may_be_moved_source(thread_id, entry, attributes.id)) {

@@ -292,6 +292,11 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
   co_return {};
 }
 
+Task<> RenameGuard::repeat_ancestry_check(pid_t thread_id, InodeId directory) {
+  const History history = histories_[thread_id];
+  co_await retire_if_stale_ancestor(thread_id, history, directory);
+}
+
 // Whether the kernel's dentries show an ancestry that the volume does not have.
 Task<bool> RenameGuard::is_stale_ancestor(NodeId ancestor, NodeId descendant) {
   if (is_move_in_progress_ || ancestor == descendant || !nodes_.is_ancestor(ancestor, descendant)) {
