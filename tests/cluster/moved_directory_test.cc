@@ -474,7 +474,8 @@ TEST_F(MovedDirectoryTest, DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName) 
   }
 }
 
-// Bug 421. The failed rename unhashes "outer", so a helper restores that entry during the next call.
+// Bug 421. The failed rename unhashes "outer", so a helper restores that entry during the next
+// call.
 TEST_F(MovedDirectoryTest, RenameIntoADescendantThatHasJustBeenReplacedGivesEnoent) {
   for (int round = 0; round < 60 && !HasFailure(); ++round) {
     const Path base = std::to_string(round);

@@ -123,6 +123,33 @@ TEST_F(UpgradeTest, ReloadAppliesNewSettingsAndLosesNoBufferedWrite) {
   }
 }
 
+// Bug 422.
+TEST_F(UpgradeTest, CloseReportsWritesThatAreLostWhileBufferingIsTurnedOff) {
+  const std::string config =
+      std::regex_replace(read_file(get_config_path()), std::regex("buffered_writes.*"), "");
+  write_file(get_config_path(), "buffered_writes = 'on'\n" + config);
+  run_checked_command(make_reload_command());
+  write_file(get_config_path(), config);
+  // It starts first, because a child process would close its copy of `file`.
+  const Path trigger = get_directory() / "trigger";
+  CommandLine forced = make_reload_command();
+  forced.insert(
+      forced.begin(),
+      {"sh", "-c", R"(until [ -e "$0" ]; do sleep 0.01; done; exec "$@" --force)", trigger});
+  Subprocess reload(forced);
+  const int file = open((get_mount(1) / "new").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
+  ASSERT_EQ(write(file, "data", 4), 4);
+  const pid_t node_id = get_process_id("node-1");
+  pause_process("block");
+  write_file(trigger, "");
+  EXPECT_TRUE(wait_until([&] { return kill(node_id, 0) != 0; }));
+  signal_process("block", SIGCONT);
+  // On a slow machine, the data is stored before the pause.
+  const int close_error = get_errno(close(file));
+  EXPECT_EQ(close_error, try_open(get_mount(0) / "new", O_RDONLY));
+  reload.wait_for_exit();
+}
+
 TEST_F(UpgradeTest, UnusableProgramChangesNothing) {
   const pid_t node_id = get_process_id("node-1");
   for (const char* content : {"", "#!/bin/sh\nexit 0\n", "#!/bin/sh\nkill -SEGV $$\n"}) {

@@ -65,11 +65,7 @@ void WriteBuffers::add_file(InodeId inode) {
   tasks_.spawn(run_buffer(buffer));
 }
 
-void WriteBuffers::restore_file(InodeId inode) {
-  if (sessions_.get_node().options.buffers_writes) {
-    restored_inodes_.insert(inode);
-  }
-}
+void WriteBuffers::restore_file(InodeId inode) { restored_inodes_.insert(inode); }
 
 void WriteBuffers::release_file(InodeId inode) {
   restored_inodes_.erase(inode);

@@ -27,6 +27,9 @@ class WriteBuffers {
   WriteBuffers(const WriteBuffers&) = delete;
   WriteBuffers& operator=(const WriteBuffers&) = delete;
 
+  // Whether this process has the setting, also while a reload suspends it.
+  bool is_enabled() const { return is_enabled_; }
+
   // Follows the commit of a create that has set kInodeFlagBuffered.
   void add_file(InodeId inode);
   // For an open file that the node's previous process has created, and may have had a buffer for.
@@ -83,6 +86,7 @@ class WriteBuffers {
   Task<> run_inquiry(InodeId inode, std::shared_ptr<Inquiry> inquiry);
 
   SessionProvider& sessions_;
+  const bool is_enabled_ = sessions_.get_node().options.buffers_writes;
   std::map<InodeId, std::shared_ptr<Buffer>> buffers_;
   std::map<InodeId, std::shared_ptr<Inquiry>> inquiries_;
   std::set<InodeId> restored_inodes_;

@@ -1,5 +1,6 @@
 #include "fuse/handlers/context.h"
 
+#include "fs/data/write_buffers.h"
 #include "fuse/protocol/kernel_protocol.h"
 
 namespace tandemfs {
@@ -27,6 +28,9 @@ MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
   nodes.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);
   if (connection.copy_init_request().empty()) {
     nodes.get_node(kRootNodeId).permissions.mark_new();
+  }
+  if (file_system.get_write_buffers().is_enabled()) {
+    connection.record_write_buffering();
   }
 }
 

@@ -195,7 +195,7 @@ OpenFile make_open_file(const MountContext& context, const Request& request, uin
 void restore_open_file(MountContext& context, const HandleRecord& file) {
   record_open(context, file.node, file.open_flags, file.handle);
   // Only CREATE has this flag.
-  if ((file.open_flags & O_CREAT) != 0) {
+  if ((file.open_flags & O_CREAT) != 0 && context.connection.has_write_buffering()) {
     context.file_system.get_write_buffers().restore_file(context.get_inode(file.node));
   }
 }

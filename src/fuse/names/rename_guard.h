@@ -45,8 +45,8 @@ class RenameGuard {
   // with the error that must replace the reply.
   Status begin_lookup(pid_t thread_id, EntryName entry);
   ReadyOrTask<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
-  // The last wait before a restarted call gets `directory`. DentryMover may have reinstated the node
-  // that the first attempt has retired, and no restart remains to retire it again.
+  // The last wait before a restarted call gets `directory`. DentryMover may have reinstated the
+  // node that the first attempt has retired, and no restart remains to retire it again.
   Task<> repeat_ancestry_check(pid_t thread_id, InodeId directory);
   // rename(x, x) looks one name up twice. If `inode` or the result of its first lookup is a
   // directory, returns the node of the first, whatever has happened to it since. The call then

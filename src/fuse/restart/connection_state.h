@@ -120,6 +120,9 @@ class ConnectionState {
   void record_removed_directory(NodeId node);
   void record_append_offsets(NodeId node, SizeBounds offsets);
   void record_journal_outcome(const SlotOutcome& outcome);
+  // Whether any process of this connection has had the setting buffered_writes.
+  bool has_write_buffering() const { return fields_->has_write_buffering; }
+  void record_write_buffering() { fields_->has_write_buffering = true; }
 
   // Is empty until INIT has been read.
   Bytes copy_init_request() const;
@@ -145,6 +148,7 @@ class ConnectionState {
     NodeId max_node_id;
     std::array<uint8_t, 256> init_request;
     size_t init_request_bytes;
+    bool has_write_buffering;
     bool is_reading;  // The read buffer may hold a request that is not recorded completely.
   };
 
