@@ -252,6 +252,8 @@ None. An open bug has a line in the [README](../../README.md#known-issues) and a
 | 340 | [A rename above a mount waited for another process's `execve`](340-rename-waits-for-execve.md) |
 | 400 | [A stopping node stalled directory moves](400-stopping-node-stalls-moves.md) |
 | 420 | [A caller that stayed in the kernel stalled another node's rename](../entry-timeouts.md#decision) |
+| 421 | [EINVAL instead of ENOENT for a rename into a directory that has just been replaced](421-einval-for-a-replaced-descendant.md) |
+| 422 | [`close` returned 0 for lost buffered writes after the setting was turned off](422-close-hides-lost-buffer.md) |
 
 ## Leads
 
