@@ -1,5 +1,7 @@
 // The files of a volume of format 2, and its upgrade.
 
+#include <algorithm>
+
 #include "checksum_fixture.h"
 
 namespace tandemfs {
@@ -57,16 +59,16 @@ class LegacyChecksumTest : public ChecksumTest {
 
 TEST_F(LegacyChecksumTest, SmallFileIsVerifiedAsAWholeWithOneRead) {
   mount_all_nodes();
-  get_attributes(0, small_file);
-  wait_for_checkpoint();
-  // A periodic read of another process can fall into one of these calls.
+  // Each is a node's first read of the file. A periodic read of another process can fall into one.
   std::vector<uint64_t> read_counts;
-  for (int attempt = 0; attempt < 5; ++attempt) {
+  for (const uint32_t node : {0, 1}) {
+    get_attributes(node, small_file);
+    wait_for_checkpoint();
     const uint64_t initial_count = cluster.get_disk().get_statistics().read_count;
-    EXPECT_EQ(read(0, small_file, 5000, 10), small_content.substr(5000, 10));
+    EXPECT_EQ(read(node, small_file, 5000, 10), small_content.substr(5000, 10));
     read_counts.push_back(cluster.get_disk().get_statistics().read_count - initial_count);
   }
-  EXPECT_THAT(read_counts, testing::Contains(1).Times(testing::Ge(4)));
+  EXPECT_EQ(std::ranges::min(read_counts), 1);
   for (uint64_t offset = 0; offset < small_content.size(); offset += 1000) {
     EXPECT_EQ(read(1, small_file, offset, 1000), small_content.substr(offset, 1000));
   }
