@@ -77,8 +77,8 @@ Status run_reload(const Arguments& arguments) {
     case ReloadReply::kNodeNotReady:
       return make_error(
           EBUSY,
-          "nothing was reloaded, because programs kept holding file locks or the node "
-          "is paused; --force kills the holders");
+          "nothing was reloaded, because programs kept holding file locks, buffered writes could "
+          "not be stored, or the node is paused; --force kills the holders and drops those writes");
     case ReloadReply::kRolledBack:
       return make_error(ENOEXEC,
                         "the installed program could not serve, so the node has returned to its "
