@@ -17,5 +17,6 @@ which a cached entry omits.
 
 The first version ended only the ancestors' timeouts. But a move can put the removed directory below any cached one, so a move of one of its ancestors ends all timeouts too.
 The mark is in the `NodeRecord`, so it survives a restart between the GETATTR and the lookup.
+A GETATTR of the node's own threads sets no mark. On Linux 6.1 one follows the removal, and had kept the ancestors uncached although no program used the directory.
 
 **Tests.** `CachedPathTest.RenameOfACachedSourceIntoARemoved*`. Before the fix, the first failed in 3 of 3 runs.

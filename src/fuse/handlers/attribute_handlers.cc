@@ -84,7 +84,8 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
   const Attributes attributes = CO_TRY(co_await directory_attributes_.get_attributes(
       thread_id, kernel_node.inode, context_.get_device_number(), is_confirmed_check));
   const bool is_removed = attributes.link_count == 0;
-  if (is_removed) {
+  // The request of a helper thread is no sign that a program uses the directory.
+  if (is_removed && !is_own_thread(thread_id)) {
     context_.connection.record_removed_directory(node);
     context_.entry_cache.record_removed_directory(node);
   }
