@@ -68,3 +68,60 @@ Two closed loops of 5 s between these made 12,859 and 8,278 a second. A node sen
 
 Nodes now delay their records while writes queue at the array, and gained 47% behind an emulated link. Does that hold on a real network, what do host names add,
 and how does the result compare with 8ce94b6 on the same machines?
+
+## The second table
+
+Commit 1a3b16b on another cluster of the same size, with slower processors. Its array echoed 25,453, 19,240 and 8,827 requests a second of 64 bytes, 4 KiB and 32 KiB, so the limits
+are 7,700 a second with unshared packets and 43,000 with perfectly shared ones. That commit has no cache of attributes, and still has [the callers' entry timeouts](entry-timeouts.md).
+
+| 8 mounts of 2 threads, 2 million entries, one run each | One host name | Then with host names, after 5 s of warm-up |
+| --- | --- | --- |
+| 103,424 deliveries, s; the limit with unshared and with shared packets | 20.0; 13.4 and 2.4 | 9.8; 13.4 and 2.4 |
+| Half; 90%; all of the nodes had finished, s | 18.9; 19.2; 20.0 | 6.7; 9.6; 9.8 |
+| p50 and p99, ms | 145; 696 | 28; 680 |
+| **Mean latency, ms** | **181.9** | **70.9** |
+| Computing, and waiting for a CPU or for the node | 2.8 | 4.9 |
+| Cluster locks, and the count of waits | 73.8, 2.8 | 6.1, 0.2 |
+| The kernel's locks: the mount's other thread | 71.8 | 26.9 |
+| Journal writes: in the network; in the block server; delayed to share a record | 21.1; 4.0; 6.4 | 10.5; 3.6; 2.5 |
+| Page reads and other waits | 2.0 | 16.4 |
+| Records for a delivery | 1.7 | 0.9 |
+| Steal time of the last seven nodes, % | 9 | 0 |
+
+In the first run, most nodes found one lock server slow, and it [handed its shards over](faults-at-the-peak.md#a-slow-lock-server) for 10 s. The other two then carried all of a load that their tunnels
+already limited. In the second, the last nodes had 35 ms of other waits against 6 for the first, presumably for the splits that give each host its buckets in a full directory.
+
+### Beside 8ce94b6
+
+Both builds had their own volume and servers on the same machines, and today's generator. Closed loops of 5 s after 5 s of warm-up alternated, each variant in its own directory that started empty.
+
+| Three runs each | Deliveries/s | p99, ms | Longest, s | Packets: array; lock servers | kB to the array |
+| --- | --- | --- | --- | --- | --- |
+| 8ce94b6 | 2,004; 1,798; 2,133 | 688; 901; 598 | 0.8; 1.2; 0.7 | 19.5; 12.1 | 16.2 |
+| `continuous` | 7,913; 4,708; 7,563 | 360; 2,556; 1,950 | 1.3; **7.4; 4.6** | 4.3; 6.8 | 7.4 |
+| `continuous`, host names | 17,632; 20,820; 21,556 | 197; 95; 90 | 0.7; 0.4; 0.1 | 1.1; 0.7 | 6.4 |
+| `stoppable`, host names | 7,849; 7,879; 7,558 | 225; 199; 184 | 0.4; 0.5; 0.3 | 4.5; 1.4 | 6.7 |
+
+- **With host names, nodes share packets:** 0.4 records for a delivery, and 2.7 times the limit of unshared ones. That is half of what perfect sharing allows. Pacing was not switched off in these runs, so its gain by itself is known only [behind an emulated link](commit-pacing.md).
+- **With one host name, the lock servers' packets are the limit,** and the rate is no higher than in the first table.
+- **With `stoppable`, pings are:** they take the array from 1.1 packets to 4.5, and the rate to 38%.
+
+### A load that returns after a pause
+
+The long latencies above are no fault of a machine. Four more runs with one host name separated the cause:
+
+| The directory | Deliveries/s | p99, ms | Longest, s |
+| --- | --- | --- | --- |
+| Idle for two minutes | 8,650 | 1,098 | 3.2 |
+| The same, used a moment ago | 10,152 | 238 | 0.6 |
+| New | 10,010 | 244 | 0.5 |
+| That one, idle for 15 s more | 8,598 | 1,196 | 3.2 |
+
+These are of the sixth to tenth second of the load, and no lock server handed over. The first guess, the eviction of locks behind a slow link, was wrong: its counter stayed below 1 in 1,000 deliveries.
+The second is that each run's listing of a quiet `tmp/` starts merges, which leave a few wide buckets with long queues. The simulator does not confirm it: with 64 nodes of 8 mounts, a round trip of 8 ms and pauses of 14 to 30 s,
+the longest delivery took 0.7 s. It models neither the nodes' restart between runs, nor a round trip that grows from 2 to 10 ms with the load. **The cause is open,** and no test shows it.
+
+## What stands in the way
+
+The array's and the lock servers' machines pay 26 to 39 µs for a small request, whatever the filesystem does. So the rate follows the packets: the best row has 1.8 for a delivery, and the worst 32.
+One host name needs two lock round trips, and `stoppable` seven pings, of which concurrent calls share only a part.
