@@ -1,6 +1,6 @@
 # 421: EINVAL instead of ENOENT for a rename into a directory that has just been replaced
 
-**Fixed. Found by** an [independent history check](../checks/history-after-entry-timeouts.md), in one of 6,900 bursts of racing directory calls. The last release has it too.
+**Fixed. Found by** an [independent history check](../checks/history-after-entry-timeouts.md), in one of 7,551 bursts of racing directory calls. The last release has it too.
 
 The symptom is that of [303](303-einval-for-a-removed-descendant.md), but it needs no cache: a rename into a removed descendant of its source gives EINVAL, where ext4 gives ENOENT.
 The call must fail in either case, and changes nothing.
