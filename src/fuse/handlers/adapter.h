@@ -2,9 +2,10 @@
 
 // Serves FUSE requests from a FileSystem.
 //
-// Every entry and every attribute reply has timeout 0, and every open uses direct I/O. Permissions
-// are checked twice (credentials.h). An interrupt ends only a wait for a file lock or the call of a
-// killed process, because an operation that may have committed cannot answer EINTR.
+// Only the entries of busy directories have a timeout (entry_cache.h), and every open uses direct
+// I/O. Permissions are checked twice (credentials.h). An interrupt ends only a wait for a file lock
+// or the call of a killed process, because an operation that may have committed cannot answer
+// EINTR.
 
 #include "fuse/handlers/attribute_handlers.h"
 #include "fuse/handlers/control_channel.h"
