@@ -21,6 +21,7 @@
 | One ctest run, in which a cluster test counts as two processors | 16 cluster tests at a time, beside the unit tests. About 2,000 tests took 410 s on a busy machine |
 | `guest`, `demo`, `mail` and `package` at once, on one build, and both guest kernels at once | 173 s for the phase, whose stages take 291 s in sum |
 | The sanitized simulator and real-mount tests run beside those two lock tests | Not measured alone |
+| ccache ignores the path in `-fprofile-use` | That absolute path made the clone of the package stage miss the cache for every source file, and compile them beside the emulated guests. A changed profile still misses |
 
 Not tried: precompiled headers, which complicate ccache; and a cache of clang-tidy's results, which a new machine lacks.
 
