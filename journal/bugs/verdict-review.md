@@ -24,7 +24,7 @@ Two further kinds were accepted, and are named here because the rule does not li
 | 123 | Zeros from `sendfile` | Legal | Limit | On ext4 they need an overlap, and here the truncation can have returned |
 | 67 | Callers hang after a kill of all processes | Closed | Limit | A private mapping's page fault blocks the notifier too |
 
-None of the four open ones is a small fix, and the review tried none. 23 and 77 have been fixed since.
+None of the four open ones is a small fix, and the review tried none. All four have been fixed since.
 
 ## Kernel source
 
@@ -72,6 +72,7 @@ No other fault test had a limit, timing or seed changed, except these, which wer
 | 110 | The sizes of an unreachable mount | `SizeInTheKernelOnlyRisesAndReadsStayRight` |
 
 Three cases need a race that no test can hold open, and are tested only through their sibling with the same cause: a local move in 59, the old size after a race in 30, and the old data of `sendfile`.
+A second reader found that each of these tests can fail, and that those of EINTR and EFAULT also accept success, so they show only that the error changes nothing.
 The tests of the append offset, of `RWF_NOAPPEND` and of 61 assert what still holds, and pass whether or not the wrong result occurs.
 
 ## The fixes' tests on 8ce94b6
@@ -96,7 +97,7 @@ Today's `cluster_test` ran with that release's program in place of `build/tandem
 
 The entries of [205](205-paused-root-holder-fails-sendfile.md) and of [directory times](../directory-times.md) record their own runs.
 
-The table of [restarts](../../docs/restarts.md#what-callers-see) has two older cases of EIO after a call has taken effect. They never had a bug number, and are now the open bug [250](250-eio-after-a-call-took-effect.md).
+The table of [restarts](../../docs/restarts.md#what-callers-see) has two older cases of EIO after a call has taken effect. They never had a bug number, and became bug [250](250-eio-after-a-call-took-effect.md), which is fixed.
 
 ## Second review: data checksums and high-water marks
 
