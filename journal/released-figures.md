@@ -185,3 +185,36 @@ As published by 552a023. The generator was unbound with 4 threads for each mount
 | 64 nodes onto one name, one thread each | `bench/targets one-name` | 2,541 (2,530 to 2,856); p99 36 ms | 1,902 (1,851 to 2,232); p99 44 ms | 1,476 (1,446 to 1,543); p99 57 ms |
 | One writer, 4 KiB calls, MB/s | `dd if=/dev/zero of=FILE bs=4K count=2048 conv=fsync` | 3.4 (3.3 to 3.4) | 3.3 in each run | 1.7 in each run |
 | One writer, 1 MiB calls, MB/s | `dd if=/dev/zero of=FILE bs=1M count=512 conv=fsync` | 193 (186 to 210) | 179 (169 to 218) | 164 (160 to 187) |
+
+## Commit 59a3298
+
+By [the current method](../docs/performance.md#method), with at most 1% of steal time. This commit let the kernel cache directories' attributes, which gave [wrong answers](bugs/331-late-attribute-timeout.md).
+Commit 5874664, which did so too, delivered 297 messages a second through Postfix and 163 through LMTP.
+
+Deliveries a second, and p99 in ms. An empty cell was not measured.
+
+| Workload | Variables | `continuous` | `stoppable` | 8ce94b6 |
+| --- | --- | --- | --- | --- |
+| 64 nodes of 8 mounts, bound | | 28,930 (25,848 to 29,046); p99 42 (35 to 50) | 22,155 (21,115 to 23,157); p99 36 (34 to 38) | 11,086 (10,541 to 11,169); p99 68 (68 to 71) |
+| The same, unbound | | 21,549 (19,738 to 21,893); p99 41 (40 to 46) | 16,417 (15,304 to 16,564); p99 51 (50 to 56) | 8,295 (8,210 to 8,428); p99 88 (88 to 90) |
+| Bound, 2 million entries | `PREFILL=2000000` | 25,044 (24,656 to 28,454); p99 43 (36 to 74) | | |
+| Bound, host names | `HOST_NAMES=1` | 36,012 (35,679 to 36,304); p99 25 | | |
+| 64 nodes of one mount, bound | `MOUNT_COUNT=1 THREAD_COUNT=4` | 20,675 (20,586 to 20,749); p99 21 (21 to 22) | 13,477 (13,009 to 13,510); p99 32 (31 to 33) | 4,615 (4,535 to 4,674); p99 82 (80 to 83) |
+| 16 nodes of one mount, bound, host names | The same, and `NODE_COUNT=16 HOST_NAMES=1` | 9,695 (9,520 to 9,862); p99 11 (10 to 11) | 6,929 (6,836 to 7,020); p99 13 | 1,468 (1,434 to 1,472); p99 55 (53 to 55) |
+| The one call, 64 nodes of one mount, bound, host names | `MOUNT_COUNT=1 THREAD_COUNT=16 HOST_NAMES=1 BENCH_OPTIONS='--method put'` | 56,887 (52,854 to 57,834); p99 78 (74 to 85) | | |
+| The same, open loop at 40,000/s | Also `--rate 40000` in `BENCH_OPTIONS` | 39,976 (39,958 to 39,978); p99 13 (11 to 17) | | |
+| 64 nodes onto one name, unbound, for 4 s | `bench/targets one-name` | 3,090 (3,030 to 3,137); p99 31 (29 to 32) | | 1,646 (1,641 to 1,740); p99 51 (48 to 52) |
+
+Microseconds for each delivery in these runs: 64 nodes, bound and `continuous` unless stated.
+
+| Workload | Nodes | Generator | Block server | Lock servers | Machine idle, % |
+| --- | --- | --- | --- | --- | --- |
+| 8 mounts | 435 (429 to 436) | 176 (173 to 178) | 122 (120 to 127) | 61 (59 to 62) | 28 (27 to 34) |
+| 8 mounts, unbound | 807 (792 to 879) | 265 (263 to 284) | 239 (229 to 259) | 97 (94 to 104) | 4 (3 to 5) |
+| 8 mounts, 2 million entries | 470 (446 to 502) | 187 (183 to 203) | 129 (125 to 142) | 71 (68 to 75) | 27 (26 to 31) |
+| 8 mounts, host names | 310 (303 to 314) | 160 (154 to 162) | 103 (102 to 103) | 16 (15 to 16) | 33 (32 to 33) |
+| 8 mounts, `stoppable` | 661 (643 to 693) | 225 (223 to 238) | 194 (188 to 199) | 71 (69 to 73) | 19 (17 to 19) |
+| 8 mounts, 8ce94b6 | 1,541 (1,533 to 1,622) | 309 (297 to 322) | 525 (518 to 550) | 103 (101 to 105) | 13 (12 to 13) |
+| One mount | 506 (497 to 511) | 170 (167 to 172) | 197 (192 to 199) | 86 (82 to 86) | 37 (37 to 38) |
+| One mount, 8ce94b6 | 2,249 (2,213 to 2,310) | 1,247 (1,236 to 1,268) | 1,132 (1,111 to 1,150) | 172 (168 to 180) | 29 |
+| The one call, closed loop | 60 (58 to 64) | 22 (21 to 23) | 61 (60 to 61) | 9 | 72 (72 to 74) |
