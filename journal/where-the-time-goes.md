@@ -87,3 +87,24 @@ A node needed 94 MiB and a lock server 191 MiB.
 - **Two lock round trips for names without a host part.** No protocol avoids them, and they cost by the packet. Counters by the state of each lock showed where the 0.2 to 0.4 further round trips come from: three quarters of the
   revocations are of buckets of `tmp/`, which split only while 6% of their changes wait, and 0.1 are index pages after a stale hint. By arithmetic, halving either saves at most 2% of the CPU time, so neither was changed.
 - **The block server,** where a durable write still took 2.4 ms, with disk commits of 1 ms.
+
+## The third table
+
+Commit bdefca2, with a new compiler profile, [yields](wakeups.md#decisions) and [pacing](commit-pacing.md): 500 deliveries on each mount into 50,000 entries. One run, with 2% steal time.
+On another machine, [three runs of 6 s](../docs/performance.md#deliveries) made 26,137 to 34,006 a second, so this run is near the slowest.
+
+| | f902b12 | bdefca2 |
+| --- | --- | --- |
+| Deliveries/s | 26,809 | 27,115 |
+| Half; 90%; all of the nodes had finished, s | 9.24; 9.47; 9.57 | 9.19; 9.41; 9.46 |
+| p50 and p99, ms | 17.2; 36.4 | 16.6; 39.4 |
+| FUSE requests | 16.3 | 22.2 |
+| **Mean latency, ms** | **17.84** | **17.53** |
+| Computing: generator; node | 0.17; 0.43 | 0.21; 0.50 |
+| The generator waits for a CPU, and a request for its node | 3.17 | 3.59 |
+| Cluster locks; of that, revocations | 2.47; 0.69 | 3.73; 0.66 |
+| Three journal writes: in the block server; in sockets and run queues; before their start | 9.11; 2.35; 0.09 | 5.50; 3.01; 0.95 |
+| The three lock servers, busy % | 63, 46, 56 | 57, 55, 57 |
+| CPUs idle, % | 29 | 19 |
+
+A durable write now takes 1.8 ms in the block server instead of 3.0. The waits for locks, for CPUs and for a record's start took up that gain. A node is busy for 21% of the time and runnable for 52%.
