@@ -6,7 +6,8 @@ and [verdict-review.md](verdict-review.md) that of the cases that became [limits
 
 ## Open
 
-None. An open bug has a line in the [README](../../README.md#known-issues) and an expected failure (`tests/known_bugs/known_bug.h`), which `ctest` reports as skipped when the bug shows.
+One stall has no number, because no test reproduces it: [a load that returns after a pause](../time-on-separate-machines.md#a-load-that-returns-after-a-pause).
+Any other open bug has a line in the [README](../../README.md#known-issues) and an expected failure (`tests/known_bugs/known_bug.h`), which `ctest` reports as skipped when the bug shows.
 
 ## Fixed, refused or settled as a limit
 

@@ -80,3 +80,5 @@ The 42 rounds on ext4 had 19,067 acknowledged deliveries. One more run ended in 
 Persistent reservations, real hosts and arrays, the systemd units and their sandbox, Dovecot itself, a frozen clock, and reads by the history checker during these failovers.
 The shutdown of ext4 loses its metadata, but no write that the loop device has completed. Rates stayed below 1,500 deliveries a second, so the cache's locks had little contention.
 `scrub` and `usage` ran on at most 12,000 files.
+
+Afterwards `tests/packaging/run-in-vm` passed on 5a10efc, with its late block server, its upgrade under the mounts and its killed supervisors under systemd. It does not start the standby's unit.
