@@ -55,7 +55,7 @@ Three more were rejected without building them:
 Of two renames that follow each other onto one name, the first leaves no trace there. Its whole
 effect is to remove its source. A rename that waits for the bucket therefore holds its source locked,
 and if another overwrites the name during that wait, it is ordered just before that one and commits
-an unlink. `docs/lock-protocol.md` has the protocol, and `src/fs/rename_absorption.h` the invariants.
+an unlink. `docs/lock-protocol.md` has the protocol, and `src/fs/directory/rename_coalescing.h` the invariants.
 
 It needs no recovery, which is why it won. No node writes anything on behalf of another, and the
 on-disk format is unchanged. An absorbed rename that never commits has simply not happened.

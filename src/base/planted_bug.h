@@ -20,7 +20,7 @@ enum class PlantedBug {
   kSkipAncestorCheck,
   kSkipListingLock,
   kReexecuteCommittedOperation,
-  kAbsorbLaterRequest,
+  kCoalesceLaterRequest,
   kShowUndurableName,
   kReturnBeforeDurable,
   kReplayIgnoresConversion,

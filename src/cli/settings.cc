@@ -225,7 +225,7 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"prefetch", &OptimizationOptions::disables_prefetch},
     {"rename_prediction", &OptimizationOptions::disables_rename_prediction},
     {"server_priority", &OptimizationOptions::disables_server_priority},
-    {"rename_absorption", &OptimizationOptions::disables_rename_absorption},
+    {"rename_absorption", &OptimizationOptions::disables_rename_coalescing},
     {"snapshot_listing", &OptimizationOptions::disables_snapshot_listing},
     {"spare_cpu_polling", &OptimizationOptions::disables_spare_cpu_polling}};
 

@@ -17,7 +17,7 @@ struct OptimizationOptions {
   bool disables_prefetch = false;
   bool disables_rename_prediction = false;
   bool disables_server_priority = false;
-  bool disables_rename_absorption = false;
+  bool disables_rename_coalescing = false;
   bool disables_snapshot_listing = false;
   bool disables_spare_cpu_polling = false;
 };

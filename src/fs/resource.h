@@ -11,7 +11,7 @@ namespace tandemfs {
 // In lock order.
 enum class ResourceClass : uint8_t {
   kPageCache,
-  kLedger,
+  kSlotAllocator,
   kSpace,
   kListing,
   kDirectory,

@@ -150,7 +150,7 @@ struct RenameResult {
   InodeId source;
   std::optional<InodeId> target;  // The replaced or exchanged inode.
   // Another rename replaced `source` at once, and reports the inode that this one replaced.
-  bool is_absorbed = false;
+  bool is_coalesced = false;
 };
 
 struct WriteResult {

@@ -13,8 +13,8 @@
 namespace tandemfs {
 namespace {
 
-// Long enough to absorb repeated updates of a page; short enough that little remains to be written
-// when a lock is revoked or the node fails.
+// Long enough to coalesce repeated updates of a page; short enough that little remains to be
+// written when a lock is revoked or the node fails.
 constexpr Duration kWriteBackDelay = std::chrono::milliseconds(200);
 // At most 256 KiB. At 1 GB/s, a journal write queued behind one request waits for 0.25 ms.
 constexpr size_t kRequestUpdateCount = 64;

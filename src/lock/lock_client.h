@@ -63,7 +63,7 @@ class LockOwner {
 };
 
 // A key for acquire_unless_overwritten, with which a holder tells a queue that it may no longer
-// need the lock. Such a waiter can also be absorbed by an earlier grant, or without reason.
+// need the lock. Such a waiter can also be coalesced by an earlier grant, or without reason.
 inline constexpr std::string_view kRetryKey = "retry";
 
 class LockClient;
@@ -161,7 +161,7 @@ class LockGuard {
   LockMode mode_ = LockMode::kNone;
 };
 
-// An element of a lock's local queue, until it is given `guard` or is absorbed.
+// An element of a lock's local queue, until it is given `guard` or is coalesced.
 struct LocalWaiter : ListHook {
   void wake_caller() {
     if (caller.handle) {
@@ -173,7 +173,7 @@ struct LocalWaiter : ListHook {
   // It waited for the current grant, and so goes before a revocation.
   bool has_turn = false;
   // It was waiting when the outstanding request was sent with its `overwrite_key`.
-  bool is_absorbable = false;
+  bool is_coalescable = false;
   std::string_view overwrite_key;
   LockGuard guard;
   Waiter caller;
@@ -224,7 +224,7 @@ class LockClient {
   // Acquires kExclusive in order to overwrite the item `key`, of at most 512 bytes. Returns an
   // empty guard instead if another node was granted the lock during the call, has called
   // record_overwrite with that key, and has made its change durable. The caller's write is then
-  // absorbed: it counts as made just before that one.
+  // coalesced: it counts as made just before that one.
   Task<LockGuard> acquire_unless_overwritten(ResourceId resource, std::string_view key);
   // Returns an empty guard unless the lock is cached, not being revoked and locally available.
   virtual LockGuard try_acquire(ResourceId resource, LockMode mode) = 0;

@@ -27,7 +27,7 @@ bool has_valid_fields(LockFrameType type, LockMode mode, size_t tail_bytes) {
     case LockFrameType::kRelease:
       return mode <= LockMode::kShared && tail_bytes <= kMaxValueBytes;
     case LockFrameType::kSoleHolderNotice:
-    case LockFrameType::kAbsorption:
+    case LockFrameType::kCoalescing:
     case LockFrameType::kInvalidValue:
       return tail_bytes == 0;
     case LockFrameType::kSoleHolderQuery:

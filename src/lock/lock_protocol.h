@@ -68,7 +68,7 @@ enum class LockFrameType : uint16_t {
   kLengthQuery,  // From a node: LockMessage, a query id, then resources of the same shard.
   kLengthReply,  // LockMessage, that query id, then a uint16_t for each resource.
   kOverwrite,   // From a kExclusive holder, before its release: LockMessage, then an overwrite key.
-  kAbsorption,  // LockMessage. It answers a request that had that key, instead of a grant.
+  kCoalescing,  // LockMessage. It answers a request that had that key, instead of a grant.
   kInvalidValue,  // From a node: LockMessage. The server drops the value block that it has sent.
   kPeriodStart,   // From a kExclusive holder: LockMessage, then an int64_t period id.
   kSummaryQuery,  // From a holder: LockMessage, a query id, then the period id.

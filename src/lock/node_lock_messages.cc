@@ -60,7 +60,7 @@ void NodeLockTable::send_message(LockFrameType type, LockMessage message, ByteSp
   }
 }
 
-// Only the first waiter's key is sent, so an absorption never delays that waiter. A retry lets the
+// Only the first waiter's key is sent, so coalescing never delays that waiter. A retry lets the
 // readers before a writer share the lock sooner, so it needs only the first writer's key.
 void NodeLockTable::send_request(LockEntry& entry) {
   const bool has_key = entry.requested_mode == LockMode::kExclusive && !entry.waiters.empty();
@@ -70,7 +70,7 @@ void NodeLockTable::send_request(LockEntry& entry) {
     key = kRetryKey;
   }
   for (LocalWaiter& waiter : entry.waiters) {
-    waiter.is_absorbable = !key.empty() && waiter.overwrite_key == key;
+    waiter.is_coalescable = !key.empty() && waiter.overwrite_key == key;
   }
   send_message(LockFrameType::kRequest,
                {.resource = entry.resource,
@@ -141,8 +141,8 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
   switch (frame.type) {
     case LockFrameType::kGrant:
       return handle_grant(frame);
-    case LockFrameType::kAbsorption:
-      return handle_absorption(frame.message.resource);
+    case LockFrameType::kCoalescing:
+      return handle_coalescing(frame.message.resource);
     case LockFrameType::kRevoke:
       handle_revocation(frame.message);
       return {};
@@ -220,15 +220,16 @@ Status NodeLockTable::handle_grant(const ResourceFrame& frame) {
   return {};
 }
 
-Status NodeLockTable::handle_absorption(ResourceId resource) {
+Status NodeLockTable::handle_coalescing(ResourceId resource) {
   LockEntry* entry = find_entry(resource);
   if (entry == nullptr || entry->requested_mode != LockMode::kExclusive) {
-    return make_error(EPROTO, fmt::format("unexpected absorption for resource {:#x}", resource));
+    return make_error(EPROTO,
+                      fmt::format("unexpected coalescing message for resource {:#x}", resource));
   }
   entry->requested_mode = LockMode::kNone;
   entry->waiters.remove_and_dispose_if(
       [](const LocalWaiter& waiter) {
-        return waiter.is_absorbable || waiter.overwrite_key == kRetryKey;
+        return waiter.is_coalescable || waiter.overwrite_key == kRetryKey;
       },
       [](LocalWaiter* waiter) { waiter->wake_caller(); });
   advance_entry(*entry);

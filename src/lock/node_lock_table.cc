@@ -138,7 +138,7 @@ void NodeLockTable::advance_entry(LockEntry& entry) {
     admit_waiters(entry);
   }
   // An upgrade that precedes the release is queued before the next holder's grant, and so can be
-  // absorbed by it. The server cannot tell it from one that has crossed the revocation.
+  // coalesced by it. The server cannot tell it from one that has crossed the revocation.
   if (!entry.has_request() && (!entry.is_revoked() || entry.is_revocation_postponed)) {
     const LockMode mode = choose_request_mode(entry);
     if (mode != LockMode::kNone && satisfies_mode(mode, entry.mode)) {

@@ -112,7 +112,7 @@ class NodeLockTable {
   void evict_entry(LockEntry& entry);
 
   Status handle_grant(const ResourceFrame& frame);
-  Status handle_absorption(ResourceId resource);
+  Status handle_coalescing(ResourceId resource);
   void handle_revocation(const LockMessage& message);
   void handle_notice(ResourceId resource);
   Task<> answer_broadcast(ResourceId resource, uint64_t id, Bytes argument);

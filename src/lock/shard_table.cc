@@ -11,7 +11,7 @@
 namespace tandemfs {
 namespace {
 
-Counter absorbed_requests("lock.server.absorbed_requests");
+Counter coalesced_requests("lock.server.absorbed_requests");
 Counter applied_reports("lock.server.reports");
 Counter granted_values("lock.server.granted_values");
 LatencyHistogram queue_latency("lock.server.queue");
@@ -215,15 +215,15 @@ Status ShardTable::handle_overwrite(uint32_t slot, ResourceId resource, std::str
   }
   Queue& queue = queued->second;
   erase_matching(queue.requests, [&](const Request& request) {
-    const bool is_absorbed =
+    const bool is_coalesced =
         request.overwrite_key == key &&
         (request.initial_exclusive_grant_count != queue.exclusive_grant_count ||
-         is_bug_planted(PlantedBug::kAbsorbLaterRequest));
-    if (is_absorbed) {
-      absorbed_requests.add();
-      send_message(request.slot, LockFrameType::kAbsorption, {.resource = resource});
+         is_bug_planted(PlantedBug::kCoalesceLaterRequest));
+    if (is_coalesced) {
+      coalesced_requests.add();
+      send_message(request.slot, LockFrameType::kCoalescing, {.resource = resource});
     }
-    return is_absorbed;
+    return is_coalesced;
   });
   return {};
 }

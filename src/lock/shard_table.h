@@ -12,7 +12,7 @@
 // - A holder with an outstanding revocation is granted nothing, so its release crosses no grant.
 // - A stored value block is current: it came from a kShared or kExclusive holder, and no
 //   kExclusive grant has been made since.
-// - A request is absorbed only by a hold that was granted after the request arrived.
+// - A request is coalesced only by a hold that was granted after the request arrived.
 
 #include <boost/container/small_vector.hpp>
 

@@ -98,7 +98,7 @@ struct Heartbeat {
   uint64_t incarnation = 0;         // Of a node: that of the volume when it first read it.
   MarkReport mark_report;           // Of a lock server.
   NodeMask connected_nodes;         // Of a lock server: those with a membership connection to it.
-  RetainedSpace retained_space;     // Of a node: in the ledgers that it holds.
+  RetainedSpace retained_space;     // Of a node: in the slot allocators that it holds.
   ClockReport clock;                // Of a node.
   MachineIdentity machine;          // Of a node.
   Registration last_admission;      // Of a node: zeros before the first of this process.

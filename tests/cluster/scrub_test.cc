@@ -250,7 +250,7 @@ TEST_F(ScrubTest, RefusesOtherUsersAndOtherDirectories) {
       EXPECT_EQ(get_errno(ioctl(directory.get(), command, &request)), EPERM);
     }
   });
-  request.ranges[0].lock = make_resource(ResourceClass::kLedger, 0);
+  request.ranges[0].lock = make_resource(ResourceClass::kSlotAllocator, 0);
   EXPECT_EQ(get_errno(ioctl(directory.get(), kLockedReadIoctlCommand, &request)), EINVAL);
 
   std::filesystem::create_directory(get_mount(0) / "directory");

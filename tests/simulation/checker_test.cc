@@ -149,33 +149,33 @@ TEST_F(CheckerTest, InterruptedWriteIsShortOnlyAtABlockBoundaryOfAFullVolume) {
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, AbsorbingRenameReportsExactlyTheFileBeforeTheAbsorbedOne) {
+TEST_F(CheckerTest, CoalescingRenameReportsExactlyTheFileBeforeTheCoalescedOne) {
   const FileTag replaced = create(0, "name");
-  const FileTag absorbed = create(1, "a");
+  const FileTag coalesced = create(1, "a");
   const FileTag last = create(2, "b");
-  const size_t absorbed_rename = invoke(make_rename(1, "a", "name", absorbed));
+  const size_t coalesced_rename = invoke(make_rename(1, "a", "name", coalesced));
   const size_t last_rename = invoke(make_rename(2, "b", "name", last));
   complete(last_rename);
-  complete(absorbed_rename);
+  complete(coalesced_rename);
   lookup(0, "name", last);
-  history.get_operation(absorbed_rename).renamed.is_absorbed = true;
+  history.get_operation(coalesced_rename).renamed.is_coalesced = true;
   std::optional<InodeId>& target = history.get_operation(last_rename).renamed.target;
   EXPECT_FALSE(is_linearizable());
-  target = {.number = absorbed};
+  target = {.number = coalesced};
   EXPECT_FALSE(is_linearizable());
   target = {.number = replaced};
   EXPECT_TRUE(is_linearizable());
-  history.get_operation(absorbed_rename).renamed.target = target;
+  history.get_operation(coalesced_rename).renamed.target = target;
   EXPECT_FALSE(is_linearizable());
 }
 
-TEST_F(CheckerTest, AbsorbedFileIsNeverSeenUnderItsTargetName) {
+TEST_F(CheckerTest, CoalescedFileIsNeverSeenUnderItsTargetName) {
   create(0, "name");
-  const FileTag absorbed = create(1, "a");
-  Operation rename = make_rename(1, "a", "name", absorbed);
-  rename.renamed.is_absorbed = true;
+  const FileTag coalesced = create(1, "a");
+  Operation rename = make_rename(1, "a", "name", coalesced);
+  rename.renamed.is_coalesced = true;
   run(rename);
-  lookup(0, "name", absorbed);
+  lookup(0, "name", coalesced);
   EXPECT_FALSE(is_linearizable());
 }
 

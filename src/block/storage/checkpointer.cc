@@ -20,7 +20,7 @@ constexpr size_t kMinSliceBlockCount = 32;
 constexpr size_t kMaxSliceBlockCount = 256;
 // One thread copies, submits and waits in turn, and so cannot keep the disk busy.
 constexpr size_t kMaxWorkerCount = 4;
-// A checkpoint starts at these fill levels. The rest absorbs the writes until it ends.
+// A checkpoint starts at these fill levels. The rest takes the writes until it ends.
 constexpr double kLogStartFraction = 0.45;
 constexpr double kCacheStartFraction = 0.5;
 // The sweep plans to end when this part of that rest is used.

@@ -18,12 +18,18 @@ ResourceClass get_class(ResourceId resource) {
 
 std::string_view get_lock_kind(ResourceId resource) {
   static const std::map<ResourceClass, std::string_view> kinds = {
-      {ResourceClass::kLedger, "ledger"},   {ResourceClass::kSpace, "space"},
-      {ResourceClass::kListing, "listing"}, {ResourceClass::kDirectory, "directory"},
-      {ResourceClass::kRoot, "root"},       {ResourceClass::kIndex, "index"},
-      {ResourceClass::kBucket, "bucket"},   {ResourceClass::kFile, "file"},
-      {ResourceClass::kRegion, "region"},   {ResourceClass::kPageCache, "page_cache"},
-      {ResourceClass::kMerge, "merge"},     {ResourceClass::kMove, "move"}};
+      {ResourceClass::kSlotAllocator, "ledger"},
+      {ResourceClass::kSpace, "space"},
+      {ResourceClass::kListing, "listing"},
+      {ResourceClass::kDirectory, "directory"},
+      {ResourceClass::kRoot, "root"},
+      {ResourceClass::kIndex, "index"},
+      {ResourceClass::kBucket, "bucket"},
+      {ResourceClass::kFile, "file"},
+      {ResourceClass::kRegion, "region"},
+      {ResourceClass::kPageCache, "page_cache"},
+      {ResourceClass::kMerge, "merge"},
+      {ResourceClass::kMove, "move"}};
   const auto kind = kinds.find(get_class(resource));
   return kind == kinds.end() ? "other" : kind->second;
 }

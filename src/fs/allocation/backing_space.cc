@@ -34,12 +34,13 @@ uint64_t get_chunk_end(const Superblock& superblock, uint64_t address) {
 Task<Status> allocate_backing_for_data(AllocationContext& session, BlockAddresses addresses,
                                        bool are_reserved) {
   std::pair<uint64_t, uint64_t> local_range;
-  auto& range = are_reserved ? session.ledger->backed_range : local_range;
+  auto& range = are_reserved ? session.slot_allocator->backed_range : local_range;
   for (const uint64_t address : addresses) {
     if (needs_backing(range, address)) {
       const uint64_t chunk_end = get_chunk_end(session.superblock, address);
       if (are_reserved &&
-          session.ledger->get_available_unit_count(ChunkKind::kData) >= kBusyDataBlockCount &&
+          session.slot_allocator->get_available_unit_count(ChunkKind::kData) >=
+              kBusyDataBlockCount &&
           co_await allocate_range(session, {address, chunk_end - address})) {
         range = {address, chunk_end};
         continue;
@@ -84,7 +85,7 @@ void require_backing_for_data(Transaction& transaction, std::span<const uint64_t
   auto& session = transaction.get_session<AllocationContext>();
   if (!are_reserved ||
       std::ranges::any_of(addresses,
-                          std::bind_front(needs_backing, session.ledger->backed_range))) {
+                          std::bind_front(needs_backing, session.slot_allocator->backed_range))) {
     transaction.run_before_commit(
         allocate_backing_for_data(session, {addresses.begin(), addresses.end()}, are_reserved));
   }

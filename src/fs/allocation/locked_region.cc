@@ -79,7 +79,7 @@ Task<> invalidate_foreign_pages(AllocationContext& session, const std::vector<Di
 
 Task<Status> prepare_ranges(AllocationContext& session, std::vector<DiskRange> ranges) {
   CO_TRY(co_await allocate_backing_for_pages(session, ranges));
-  session.ledger->backed_range = {};
+  session.slot_allocator->backed_range = {};
   co_await invalidate_foreign_pages(session, ranges);
   co_return {};
 }
@@ -171,7 +171,7 @@ Result<ChunkMap> LockedRegion::prepare_chunk(size_t index, ChunkKind kind) {
 uint64_t LockedRegion::reserve_units(size_t index, ChunkMap& map, ChunkKind kind,
                                      uint64_t unit_count, size_t run_count) {
   const ChunkUsage old_usage = map.compute_usage();
-  std::vector<Run>& runs = transaction_.ledger_changes.reserved;
+  std::vector<Run>& runs = transaction_.slot_allocator_changes.reserved;
   uint64_t reserved_count = 0;
   for (const Run& run : map.find_free_runs(kind, unit_count, run_count - runs.size())) {
     map.allocated.insert(run);
@@ -238,7 +238,7 @@ Status LockedRegion::return_runs(std::span<const Run> runs) {
       return report_corrupt_page(get_chunk_address(index));
     }
     map.allocated.erase(run);
-    transaction_.ledger_changes.returned.push_back(run);
+    transaction_.slot_allocator_changes.returned.push_back(run);
   }
   if (map.allocated.count_bytes() == 0) {
     transaction_.run_after_commit([] { chunk_release_count.add(); });

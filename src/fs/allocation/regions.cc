@@ -64,8 +64,8 @@ Result<ReservationResult> reserve_or_convert(Transaction& transaction, LockedReg
   if (!index) {
     return ReservationResult::kNoChunk;
   }
-  const std::vector<Run>& runs = transaction.ledger_changes.reserved;
-  const size_t run_count = session.ledger->get_run_capacity(kind);
+  const std::vector<Run>& runs = transaction.slot_allocator_changes.reserved;
+  const size_t run_count = session.slot_allocator->get_run_capacity(kind);
   // A chunk of an aged volume yields little, and each transaction costs a commit.
   std::bitset<kChunksPerRegion> is_visited;
   while (is_visited.count() < kMaxChunksPerTransaction && unit_count > 0 &&
@@ -88,8 +88,9 @@ Result<ReservationResult> reserve_or_convert(Transaction& transaction, LockedReg
 }
 
 // `chunks` holds the runs of each of a few chunks of one region.
-Task<> return_region_runs(AllocationContext& session, Ledger& ledger, uint64_t region_index,
-                          std::vector<std::span<const Run>> chunks, Status& first_failure) {
+Task<> return_region_runs(AllocationContext& session, SlotAllocator& slot_allocator,
+                          uint64_t region_index, std::vector<std::span<const Run>> chunks,
+                          Status& first_failure) {
   const auto body = [&](Transaction& transaction) -> Status {
     LockedRegion region(transaction, region_index);
     TRY(region.acquire_lock());
@@ -98,7 +99,7 @@ Task<> return_region_runs(AllocationContext& session, Ledger& ledger, uint64_t r
     }
     return {};
   };
-  const Status status = co_await run_transaction(session, body, &ledger);
+  const Status status = co_await run_transaction(session, body, &slot_allocator);
   if (first_failure && !status) {
     first_failure = status;
   }
@@ -164,7 +165,8 @@ Task<Status> upgrade_region(AllocationContext& session, uint64_t region_index) {
   co_return {};
 }
 
-Task<Status> return_runs(AllocationContext& session, Ledger& ledger, std::span<const Run> runs) {
+Task<Status> return_runs(AllocationContext& session, SlotAllocator& slot_allocator,
+                         std::span<const Run> runs) {
   const Superblock& superblock = session.superblock;
   Status status;
   TaskScope scope;
@@ -181,7 +183,7 @@ Task<Status> return_runs(AllocationContext& session, Ledger& ledger, std::span<c
       chunks.emplace_back(runs.begin(), end);
       runs = {end, runs.end()};
     }
-    scope.spawn(return_region_runs(session, ledger, region, std::move(chunks), status));
+    scope.spawn(return_region_runs(session, slot_allocator, region, std::move(chunks), status));
   }
   co_await scope.join();
   co_return status;

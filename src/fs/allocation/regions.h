@@ -34,8 +34,9 @@ Task<Result<bool>> reserve_units(AllocationContext& session, RegionCandidate can
 // too.
 Task<Status> upgrade_region(AllocationContext& session, uint64_t region_index);
 
-// Returns `runs`, from Ledger::begin_drain, to the bitmaps.
-Task<Status> return_runs(AllocationContext& session, Ledger& ledger, std::span<const Run> runs);
+// Returns `runs`, from SlotAllocator::begin_drain, to the bitmaps.
+Task<Status> return_runs(AllocationContext& session, SlotAllocator& slot_allocator,
+                         std::span<const Run> runs);
 
 // Discards what is free in `chunk`, unless its summary differs from `expected`: the chunk is then
 // in use, or another node has queued it. See discarder.h.

@@ -91,7 +91,7 @@ Task<bool> FileLockHistory::confirm_unused(TransactionContext& session, FileLock
       continue;
     }
     if (!co_await session.locks->broadcast(
-            Ledger::get_resource(session.superblock, slot),
+            SlotAllocator::get_resource(session.superblock, slot),
             hash_admission(baseline_->admission) | hash_lock(key, type))) {
       co_return false;
     }
@@ -101,8 +101,8 @@ Task<bool> FileLockHistory::confirm_unused(TransactionContext& session, FileLock
 
 Task<bool> FileLockHistory::handle_query(TransactionContext& session, ResourceId resource,
                                          uint64_t argument) const {
-  // This node may have adopted the ledger of another.
-  if (resource != Ledger::get_resource(session.superblock, session.node.options.node_id)) {
+  // This node may have adopted the slot allocator of another.
+  if (resource != SlotAllocator::get_resource(session.superblock, session.node.options.node_id)) {
     co_return false;
   }
   // A reply that has found the file free can be in flight. Unlike a grant, it blocks no proposal.

@@ -464,7 +464,7 @@ Status resize_file(Transaction& transaction, Inode& inode, uint64_t size) {
   // An unchanged size frees the blocks that are preallocated beyond it.
   if (const uint64_t old_size = std::exchange(inode.size, size); size <= old_size) {
     const bool is_done = TRY(free_blocks_beyond_size(transaction, inode));
-    if (!transaction.ledger_changes.freed.empty()) {
+    if (!transaction.slot_allocator_changes.freed.empty()) {
       end_data_epoch(transaction, inode);
     }
     if (size < old_size) {
@@ -473,7 +473,7 @@ Status resize_file(Transaction& transaction, Inode& inode, uint64_t size) {
     }
     if (!is_done) {
       require_feature(transaction, kFeatureTruncationEntries);
-      transaction.ledger_changes.added_orphan = {
+      transaction.slot_allocator_changes.added_orphan = {
           .address = inode.get_address(), .generation = inode.generation, .is_truncation = 1};
       transaction.run_after_commit([] { deferred_truncation_count.add(); });
     }

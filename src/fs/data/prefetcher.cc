@@ -19,8 +19,8 @@ constexpr size_t kOrderedFetchCount = 64;
 constexpr int64_t kRecentContentionNs = 1'000'000'000;
 
 // Returns nullopt if several nodes are changing the directory.
-Result<std::optional<DirectoryNode>> read_quiet_bucket(Transaction& transaction, InodeId id,
-                                                       uint64_t hash) {
+Result<std::optional<DirectoryNode>> read_idle_bucket(Transaction& transaction, InodeId id,
+                                                      uint64_t hash) {
   const Directory directory = TRY(Directory::open(transaction, id));
   const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
   const int64_t now_ns = get_wall_time_ns();
@@ -182,7 +182,7 @@ Task<> Prefetcher::handle_miss(Access access, Lookup lookup) {
     co_return;
   }
   const auto result = co_await run_transaction(session_, [&](Transaction& transaction) {
-    return read_quiet_bucket(transaction, lookup.directory, lookup.name_hash);
+    return read_idle_bucket(transaction, lookup.directory, lookup.name_hash);
   });
   if (!result || !*result || follow_inode_order(access, lookup)) {
     co_return;

@@ -125,17 +125,17 @@ class DirectoryListings::Scan {
     const LockGuard guard =
         co_await session.locks->acquire(get_listing_resource(inode.id), LockMode::kShared);
     BucketReader reader(session, inode, root);
-    std::vector<uint64_t> quiet_hashes;
-    const int64_t quiet_time_ns = get_mergeable_change_time_ns(session, root).value_or(INT64_MIN);
+    std::vector<uint64_t> idle_hashes;
+    const int64_t idle_time_ns = get_mergeable_change_time_ns(session, root).value_or(INT64_MIN);
     for (uint64_t polled_entry_count = 0; next_hash_ <= kMaxNameHash;) {
       if (spool_.get_entry_count() >= polled_entry_count + kMaxEntriesBetweenPolls) {
         polled_entry_count = spool_.get_entry_count();
         co_await sleep_for(Duration::zero());
       }
       const DirectoryNode bucket = CO_TRY(co_await reader.read_bucket(next_hash_));
-      if (bucket.items.empty() && bucket.contention_time_ns < quiet_time_ns &&
-          quiet_hashes.size() < kMaxMergesPerScan) {
-        quiet_hashes.push_back(next_hash_);
+      if (bucket.items.empty() && bucket.contention_time_ns < idle_time_ns &&
+          idle_hashes.size() < kMaxMergesPerScan) {
+        idle_hashes.push_back(next_hash_);
       }
       CO_TRY(append_bucket(bucket));
     }
@@ -144,8 +144,8 @@ class DirectoryListings::Scan {
       co_await session.node.membership->wait_for_lease();
     }
     session.handle_listed_files(inode.id, std::move(file_numbers_));
-    for (const uint64_t hash : quiet_hashes) {
-      schedule_bucket_merge(session, inode.id, hash, quiet_time_ns);
+    for (const uint64_t hash : idle_hashes) {
+      schedule_bucket_merge(session, inode.id, hash, idle_time_ns);
     }
     co_return {};
   }

@@ -14,8 +14,8 @@ using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
 
 // Extends the subtree `child` over the adjacent range of the empty bucket `removed`.
-Status absorb_range(const Directory& directory, const DirectoryNode& root, DirectoryChild child,
-                    const DirectoryNode& removed) {
+Status merge_range(const Directory& directory, const DirectoryNode& root, DirectoryChild child,
+                   const DirectoryNode& removed) {
   for (size_t depth = 0; depth < kMaxDirectoryDepth; ++depth) {
     DirectoryNode node = TRY(directory.read_child(child, LockMode::kExclusive));
     const bool is_after_removed = node.first_hash > removed.last_hash;
@@ -90,7 +90,7 @@ Result<bool> merge_bucket(const Directory& directory, Path& path) {
   const size_t index = find_child_index(children, bucket.first_hash);
   children.erase(children.begin() + static_cast<ptrdiff_t>(index));
   children.front().first_hash = parent.first_hash;
-  TRY(absorb_range(directory, path.front(), children[index == 0 ? 0 : index - 1], bucket));
+  TRY(merge_range(directory, path.front(), children[index == 0 ? 0 : index - 1], bucket));
   transaction.free_page(bucket.resource, bucket.get_address(), ChunkKind::kPages);
   if (children.size() == 1) {
     TRY(collapse_index(directory, path, parent_level, children.front()));

@@ -12,7 +12,7 @@ Counter index_split_count("fs.directory_index_splits");
 Counter added_level_count("fs.directory_levels_added_below_root");
 Counter partial_level_count("fs.directory_partial_levels");
 
-static_assert(kContentionSplitWays <= Ledger::kMaxPageRunCount);
+static_assert(kContentionSplitWays <= SlotAllocator::kMaxPageRunCount);
 constexpr uint64_t kAddedLevelWays = 4;
 // Enough for 10^9 buckets. Merges can leave a deep and narrow tree, which must not grow deeper.
 constexpr size_t kMaxSharedIndexDepth = 6;
@@ -195,7 +195,7 @@ Status add_level(const Directory& directory, DirectoryNode& node, size_t depth, 
 
 Status split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode& node,
                   uint64_t part_count, SplitCause cause, uint64_t buckets_per_part) {
-  CHECK(part_count <= Ledger::kMaxPageRunCount);
+  CHECK(part_count <= SlotAllocator::kMaxPageRunCount);
   const bool adds_level = &node == &parent;
   const bool is_index = node.has_children != 0;
   TRY(transaction.acquire_lock(parent.resource, LockMode::kExclusive));

@@ -3,9 +3,9 @@
 namespace tandemfs {
 namespace {
 
-constexpr int64_t kQuietBucketAgeNs = 10'000'000'000;
-// Of 4,096 buckets that take 400 changes a second, a third are quiet for 10 s by chance.
-constexpr int64_t kQuietSharedBucketAgeNs = 60'000'000'000;
+constexpr int64_t kIdleBucketAgeNs = 10'000'000'000;
+// Of 4,096 buckets that take 400 changes a second, a third are idle for 10 s by chance.
+constexpr int64_t kIdleSharedBucketAgeNs = 60'000'000'000;
 
 }  // namespace
 
@@ -15,10 +15,10 @@ std::optional<int64_t> get_mergeable_change_time_ns(const DirectoryContext& sess
                                                     const DirectoryNode& root) {
   const int64_t now_ns = get_wall_time_ns();
   if (root.last_writer != session.node.options.node_id + 1 &&
-      (root.is_shared() || std::abs(now_ns - root.change_time_ns) < kQuietBucketAgeNs)) {
+      (root.is_shared() || std::abs(now_ns - root.change_time_ns) < kIdleBucketAgeNs)) {
     return std::nullopt;
   }
-  return now_ns - (root.is_shared() ? kQuietSharedBucketAgeNs : kQuietBucketAgeNs);
+  return now_ns - (root.is_shared() ? kIdleSharedBucketAgeNs : kIdleBucketAgeNs);
 }
 
 }  // namespace tandemfs

@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 // A busy writer sends 25 batches a second, and an event waits for at most this long.
 constexpr Duration kBatchInterval = 40ms;
-// An empty batch finds out that a quiet directory has no watcher any more.
+// An empty batch finds out that an idle directory has no watcher any more.
 constexpr Duration kProbeInterval = 10s;
 // Leaves a margin for clocks of different rates.
 constexpr Duration kMaxDeliveryDelay = kEventOrderWindow * 3 / 4;

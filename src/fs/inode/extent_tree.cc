@@ -13,7 +13,7 @@ Counter root_growth_count("fs.extent_root_growths");
 
 // Leaves room for a path of emptied nodes, the inode, its xattrs and a directory's root page.
 constexpr size_t kMaxFreedExtentCount =
-    Ledger::kMaxFreedRunCount - kMaxExtentDepth - kMaxXattrPageCount - 2;
+    SlotAllocator::kMaxFreedRunCount - kMaxExtentDepth - kMaxXattrPageCount - 2;
 
 // An insertion leaves this room in a node, and in an inode with preallocated blocks. A full volume
 // then still permits a hole there, and sequential writes to those blocks.
@@ -201,7 +201,7 @@ Status divide_written_extent(Transaction& transaction, Inode& inode, uint64_t fi
 void free_blocks(Transaction& transaction, const Extent& part) {
   const Run freed{part.address, part.block_count, ChunkKind::kData};
   const bool ends_group = part.get_end_block() == get_max_end_block(part);
-  for (Run& run : transaction.ledger_changes.freed) {
+  for (Run& run : transaction.slot_allocator_changes.freed) {
     if (run.kind == freed.kind &&
         (run.get_end() == freed.address || (ends_group && freed.get_end() == run.address))) {
       run.address = std::min(run.address, freed.address);
@@ -219,7 +219,7 @@ Result<bool> free_subtree(Transaction& transaction, Inode& inode, Entries& entri
     if (depth == 0 && last.get_end_block() <= first_block) {
       break;
     }
-    if (transaction.ledger_changes.freed.size() >= kMaxFreedExtentCount) {
+    if (transaction.slot_allocator_changes.freed.size() >= kMaxFreedExtentCount) {
       return false;
     }
     if (depth == 0) {
@@ -304,7 +304,7 @@ Result<uint64_t> free_extent_range(Transaction& transaction, Inode& inode, uint6
     if (extents.empty()) {
       break;
     }
-    if (transaction.ledger_changes.freed.size() >= kMaxFreedExtentCount) {
+    if (transaction.slot_allocator_changes.freed.size() >= kMaxFreedExtentCount) {
       return first_block;
     }
     const Extent part = clip_extent(extents.front(), first_block, end_block);

@@ -50,8 +50,8 @@ void Inode::store_page(Transaction& transaction) const {
 void remove_link(Transaction& transaction, Inode& inode) {
   inode.change_time_ns = get_wall_time_ns();
   if (--inode.link_count == 0) {
-    transaction.ledger_changes.added_orphan = {inode.get_address(), inode.generation,
-                                               inode.id.is_directory};
+    transaction.slot_allocator_changes.added_orphan = {inode.get_address(), inode.generation,
+                                                       inode.id.is_directory};
   }
   inode.store_page(transaction);
 }

@@ -446,7 +446,7 @@ class ClusterFileSystem final : public FileSystem {
     }));
     BOOST_SCOPE_EXIT_ALL(&) {
       if (CoherenceContext* const session = supervisor_.find_session()) {
-        session->ledger->abandon_staged_orphan(file);
+        session->slot_allocator->abandon_staged_orphan(file);
       }
     };
     const uint64_t max_write_bytes = node_.superblock.get_max_write_bytes();

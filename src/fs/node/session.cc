@@ -108,7 +108,8 @@ Task<bool> Session::is_open_on_any_node(ResourceId resource) {
 }
 
 Task<bool> Session::request_space_release(uint32_t slot) const {
-  co_return !co_await locks->broadcast(Ledger::get_resource(superblock, slot), kShortageNotice);
+  co_return !co_await locks->broadcast(SlotAllocator::get_resource(superblock, slot),
+                                       kShortageNotice);
 }
 
 Task<> Session::query_size_subscribers(InodeId inode) {
@@ -152,7 +153,7 @@ Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
   if (argument == kWriteHomeNotice) {
     return handle_write_home_notice(*this);
   }
-  if (get_resource_class(resource) == ResourceClass::kLedger) {
+  if (get_resource_class(resource) == ResourceClass::kSlotAllocator) {
     return node.file_lock_history.handle_query(*this, resource, argument);
   }
   if (argument == kEndOfBufferingNotice) {

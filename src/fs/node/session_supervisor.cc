@@ -406,9 +406,9 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   node_.options.journal.own_previous_id = previous_tail_ ? previous_tail_->journal_id : 0;
   session.journal = CO_TRY(
       co_await Journal::open(*session.device, node_.superblock, slot, node_.options.journal));
-  session.ledger_guard = co_await session.locks->acquire(
-      Ledger::get_resource(node_.superblock, slot), LockMode::kExclusive);
-  session.ledger = CO_TRY(co_await load_ledger(session, slot));
+  session.slot_allocator_guard = co_await session.locks->acquire(
+      SlotAllocator::get_resource(node_.superblock, slot), LockMode::kExclusive);
+  session.slot_allocator = CO_TRY(co_await load_slot_allocator(session, slot));
   space_manager_ = std::make_unique<SpaceManager>(session, std::move(space_guard));
   if (session.locks->get_file_locks().has_locks()) {
     co_await node_.reclaim_file_locks(session);

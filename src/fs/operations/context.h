@@ -15,10 +15,10 @@ struct OperationContext : CoherenceContext {
 
   // Whether MountOptions::is_inode_open is true on any node at some time during the call.
   virtual Task<bool> is_open_on_any_node(ResourceId resource) = 0;
-  // Runs release_space_for_shortage on the node that holds the ledger of `slot`, if any.
+  // Runs release_space_for_shortage on the node that holds the slot allocator of `slot`, if any.
   virtual Task<bool> request_space_release(uint32_t slot) const = 0;
 
-  // That of the LedgerService of `ledger`, while it exists.
+  // That of the SlotAllocatorService of `slot_allocator`, while it exists.
   std::function<Task<bool>()> release_space_for_shortage;
   Prefetcher prefetcher{*this};
   RenamePredictor rename_predictor{*this};

@@ -70,7 +70,7 @@ Result<uint64_t> punch_inode_range(Transaction& transaction, const Credentials& 
   const auto clear_range = keeps_blocks ? mark_range_unwritten : free_extent_range;
   const uint64_t reached_block =
       TRY(clear_range(transaction, inode, head_end / kBlockBytes, tail_start / kBlockBytes));
-  if (keeps_blocks || !transaction.ledger_changes.freed.empty()) {
+  if (keeps_blocks || !transaction.slot_allocator_changes.freed.empty()) {
     end_data_epoch(transaction, inode);
   }
   const bool is_done = reached_block == tail_start / kBlockBytes;

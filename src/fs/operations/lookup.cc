@@ -1,6 +1,6 @@
 #include "fs/operations/lookup.h"
 
-#include "fs/directory/rename_absorption.h"
+#include "fs/directory/rename_coalescing.h"
 #include "fs/operations/context.h"
 #include "fs/operations/name_resolution.h"
 

@@ -6,7 +6,7 @@
 #include "fs/coherence/data_change.h"
 #include "fs/directory/directory_times.h"
 #include "fs/directory/directory_writer.h"
-#include "fs/directory/rename_absorption.h"
+#include "fs/directory/rename_coalescing.h"
 #include "fs/inode/inode_loader.h"
 #include "fs/inode/permissions.h"
 #include "fs/operations/create.h"
@@ -35,14 +35,15 @@ NewInode describe_inode(const PutRequest& request) {
 // A later wait for space would waste this node's turn in the queues for the exclusive locks. The
 // units stay unclaimed if they are there, since each claim occupies the reservation page.
 Status require_available_units(Transaction& transaction, ChunkKind kind, uint64_t unit_count) {
-  if (transaction.get_session().ledger->get_available_unit_count(kind) < unit_count) {
+  if (transaction.get_session().slot_allocator->get_available_unit_count(kind) < unit_count) {
     TRY(transaction.claim_units(kind, unit_count));
   }
   return {};
 }
 
 Result<size_t> find_staged_page_index(Transaction& transaction, InodeId id) {
-  const std::optional<size_t> index = transaction.get_session().ledger->find_staged_orphan(id);
+  const std::optional<size_t> index =
+      transaction.get_session().slot_allocator->find_staged_orphan(id);
   return index ? Result<size_t>(*index) : make_error(kStagedFileLost);
 }
 
@@ -50,8 +51,8 @@ Result<Inode> link_staged_file(Transaction& transaction, InodeId id) {
   const size_t page_index = TRY(find_staged_page_index(transaction, id));
   Inode inode = TRY(load_inode(transaction, id, LockMode::kExclusive));
   if (!is_bug_planted(PlantedBug::kKeepStagedOrphan)) {
-    transaction.ledger_changes.removed_orphan = {page_index,
-                                                 {inode.get_address(), inode.generation}};
+    transaction.slot_allocator_changes.removed_orphan = {page_index,
+                                                         {inode.get_address(), inode.generation}};
   }
   inode.link_count = 1;
   inode.change_time_ns = get_wall_time_ns();
@@ -101,17 +102,17 @@ Result<RenameResult> put_file(Transaction& transaction, const Credentials& calle
   }
   TRY(prepare_directory_change(directory));
 
-  // An absorbed put has left no trace but the directory's times. Attributes might have been
+  // A coalesced put has left no trace but the directory's times. Attributes might have been
   // refused.
   const OverwrittenName overwritten_name{directory.inode.id, name};
-  const bool is_absorbable =
-      request.may_replace && request.attributes == nullptr && permits_absorption(directory);
-  transaction.absorbable_name = is_absorbable ? &overwritten_name : nullptr;
+  const bool is_coalescable =
+      request.may_replace && request.attributes == nullptr && permits_coalescing(directory);
+  transaction.coalescable_name = is_coalescable ? &overwritten_name : nullptr;
   auto found = directory.find_entry(name, LockMode::kExclusive);
-  transaction.absorbable_name = nullptr;
-  if (!found && found.error().code == kAbsorbed) {
+  transaction.coalescable_name = nullptr;
+  if (!found && found.error().code == kCoalesced) {
     TRY(record_directory_change(directory));
-    return RenameResult{.is_absorbed = true};
+    return RenameResult{.is_coalesced = true};
   }
   std::optional<Inode> target;
   if (const auto entry = TRY(std::move(found))) {
@@ -145,7 +146,7 @@ Result<InodeId> create_staged_file(Transaction& transaction, const Credentials& 
   const Directory directory = TRY(open_writable_parent(transaction, caller, request));
   Inode inode = TRY(allocate_inode(caller, directory, describe_inode(request)));
   remove_link(transaction, inode);
-  transaction.ledger_changes.is_added_orphan_staged = true;
+  transaction.slot_allocator_changes.is_added_orphan_staged = true;
   return inode.id;
 }
 

@@ -4,8 +4,8 @@
 // it is a rename from a name that nobody has seen. See journal/one-call.md.
 //
 // A larger file than one atomic write is first *staged*: it is written in parts to an orphan, which
-// the last transaction gives its name. The ledger keeps a staged orphan from its collector, but
-// only in memory. Whoever loads the ledger after a crash or a fence therefore frees it.
+// the last transaction gives its name. The slot allocator keeps a staged orphan from its collector,
+// but only in memory. Whoever loads the slot allocator after a crash or a fence therefore frees it.
 
 #include "fs/transaction/transaction.h"
 

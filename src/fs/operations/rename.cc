@@ -7,7 +7,7 @@
 #include "fs/directory/directory_merge.h"
 #include "fs/directory/directory_times.h"
 #include "fs/directory/directory_writer.h"
-#include "fs/directory/rename_absorption.h"
+#include "fs/directory/rename_coalescing.h"
 #include "fs/inode/inode_loader.h"
 #include "fs/inode/permissions.h"
 #include "fs/operations/context.h"
@@ -92,12 +92,12 @@ Status move_inode(const Credentials& caller, Inode& inode, const Directory& dest
   return {};
 }
 
-// Locks the source before the target's bucket, if that needs no message and may permit absorption.
+// Locks the source before the target's bucket, if that needs no message and may permit coalescing.
 Result<std::optional<Inode>> load_source_early(EntryTarget entry, const Directory& destination,
                                                RenameMode mode) {
   Transaction& transaction = destination.get_transaction();
   const auto& session = transaction.get_session<OperationContext>();
-  if (mode != RenameMode::kReplace || entry.is_directory() || !permits_absorption(destination) ||
+  if (mode != RenameMode::kReplace || entry.is_directory() || !permits_coalescing(destination) ||
       session.locks->get_cached_mode(make_resource(ResourceClass::kFile, entry.inode_address)) !=
           LockMode::kExclusive) {
     return std::nullopt;
@@ -106,9 +106,9 @@ Result<std::optional<Inode>> load_source_early(EntryTarget entry, const Director
 }
 
 // The target name has had `source` and lost it again, so only the removal is left to do.
-Result<RenameResult> finish_absorbed_rename(const Credentials& caller, const Directory& from,
-                                            HashedName source_name, const Directory& to,
-                                            Inode& source) {
+Result<RenameResult> finish_coalesced_rename(const Credentials& caller, const Directory& from,
+                                             HashedName source_name, const Directory& to,
+                                             Inode& source) {
   Transaction& transaction = from.get_transaction();
   const bool is_one_directory = from.inode.id == to.inode.id;
   TRY(check_removal_permission(caller, from.inode, source));
@@ -120,7 +120,7 @@ Result<RenameResult> finish_absorbed_rename(const Credentials& caller, const Dir
   if (!is_one_directory) {
     TRY(record_directory_change(to));
   }
-  return RenameResult{.source = source.id, .is_absorbed = true};
+  return RenameResult{.source = source.id, .is_coalesced = true};
 }
 
 int count_directories(const std::optional<EntryTarget>& entry) {
@@ -144,9 +144,9 @@ void hand_over_to_consumer(Transaction& transaction, const Inode& inode) {
   }
 }
 
-bool permits_absorption(const Directory& directory) {
+bool permits_coalescing(const Directory& directory) {
   return (directory.inode.mode & S_ISVTX) == 0 &&
-         !directory.get_session().node.options.optimizations.disables_rename_absorption;
+         !directory.get_session().node.options.optimizations.disables_rename_coalescing;
 }
 
 Status remove_overwritten_file(const Directory& directory, HashedName name, Inode& target,
@@ -190,12 +190,12 @@ Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& c
   }
   auto locked_source = TRY(load_source_early(*source_entry, to, request.mode));
   const OverwrittenName overwritten_name{to.inode.id, target_name};
-  transaction.absorbable_name =
+  transaction.coalescable_name =
       locked_source && locked_source->link_count == 1 ? &overwritten_name : nullptr;
   auto found_target = to.find_entry(target_name, LockMode::kExclusive);
-  transaction.absorbable_name = nullptr;
-  if (!found_target && found_target.error().code == kAbsorbed) {
-    return finish_absorbed_rename(caller, from, source_name, to, *locked_source);
+  transaction.coalescable_name = nullptr;
+  if (!found_target && found_target.error().code == kCoalesced) {
+    return finish_coalesced_rename(caller, from, source_name, to, *locked_source);
   }
   const auto target_entry = TRY(std::move(found_target));
   if (target_entry && request.mode == RenameMode::kNoReplace) {

@@ -22,8 +22,8 @@ Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& c
 
 // Returns the lock of a file that this node has just written, if another is likely to read it next.
 void hand_over_to_consumer(Transaction& transaction, const Inode& inode);
-// Whether a replacement of a file in `directory` may be absorbed (rename_absorption.h).
-bool permits_absorption(const Directory& directory);
+// Whether a replacement of a file in `directory` may be coalesced (rename_coalescing.h).
+bool permits_coalescing(const Directory& directory);
 // Removes the link of `target`, whose `name` the caller gives to `source`.
 Status remove_overwritten_file(const Directory& directory, HashedName name, Inode& target,
                                const Inode& source);

@@ -33,17 +33,18 @@ Task<> watch_contention(const LockGuard& guard, bool& is_contended, WaitQueue& w
 
 // Waits for the next change of the reservation after which `condition` holds. Each delivery makes
 // two changes, and few need anything.
-auto wait_for_change(Ledger& ledger, auto condition, Instant deadline = Instant::max()) {
-  return ledger.reservation_changed.wait_for_condition(
+auto wait_for_change(SlotAllocator& slot_allocator, auto condition,
+                     Instant deadline = Instant::max()) {
+  return slot_allocator.reservation_changed.wait_for_condition(
       [condition, has_changed = false]() mutable {
         return std::exchange(has_changed, true) && condition();
       },
       deadline);
 }
 
-// The lock of the inode that the ledger will supply after `index` others.
-ResourceId get_upcoming_inode(const Ledger& ledger, uint64_t index) {
-  auto run = ledger.get_available_runs(ChunkKind::kInodes).begin();
+// The lock of the inode that the slot allocator will supply after `index` others.
+ResourceId get_upcoming_inode(const SlotAllocator& slot_allocator, uint64_t index) {
+  auto run = slot_allocator.get_available_runs(ChunkKind::kInodes).begin();
   for (; index >= run->unit_count; ++run) {
     index -= run->unit_count;
   }
@@ -53,14 +54,17 @@ ResourceId get_upcoming_inode(const Ledger& ledger, uint64_t index) {
 }  // namespace
 
 SpaceManager::SpaceManager(OperationContext& session, LockGuard space_guard)
-    : session_(session), ledger_(*session.ledger), service_(session, ledger_), adopter_(session) {
+    : session_(session),
+      slot_allocator_(*session.slot_allocator),
+      service_(session, slot_allocator_),
+      adopter_(session) {
   for (const ChunkKind kind : kUnitKinds) {
     kinds_[kind].candidate.region =
         session.node.options.node_id % session.superblock.get_region_count();
-    ledger_.claim_times[kind] = get_time();
+    slot_allocator_.claim_times[kind] = get_time();
   }
   session.release_space_for_shortage =
-      std::bind_front(&LedgerService::release_space_for_shortage, &service_);
+      std::bind_front(&SlotAllocatorService::release_space_for_shortage, &service_);
   scope_.spawn(manage_reservation(std::move(space_guard)));
   scope_.spawn(prefetch_inode_locks());
   scope_.spawn(monitor_.follow_nearly_full_volume());
@@ -96,9 +100,9 @@ Task<> SpaceManager::manage_reservation(LockGuard guard) {
 Task<bool> SpaceManager::serve_while_uncontended(const LockGuard& guard) {
   bool is_contended = false;
   TaskScope watcher;
-  watcher.spawn(watch_contention(guard, is_contended, ledger_.reservation_changed));
+  watcher.spawn(watch_contention(guard, is_contended, slot_allocator_.reservation_changed));
   for (;;) {
-    while (!ledger_.claim_requests.empty()) {
+    while (!slot_allocator_.claim_requests.empty()) {
       if (!co_await serve_first_request(false)) {
         co_return true;
       }
@@ -113,18 +117,18 @@ Task<bool> SpaceManager::serve_while_uncontended(const LockGuard& guard) {
     if (is_contended) {
       co_return false;
     }
-    if (ledger_.claim_requests.empty() && deadline > get_time()) {
+    if (slot_allocator_.claim_requests.empty() && deadline > get_time()) {
       const auto has_work = [&] {
-        return is_contended || !ledger_.claim_requests.empty() ||
+        return is_contended || !slot_allocator_.claim_requests.empty() ||
                std::ranges::any_of(kUnitKinds,
                                    [this](ChunkKind kind) { return may_need_maintenance(kind); });
       };
-      co_await wait_for_change(ledger_, has_work, deadline);
+      co_await wait_for_change(slot_allocator_, has_work, deadline);
     }
   }
 }
 
-Task<bool> SpaceManager::release_space_of_all_ledgers() {
+Task<bool> SpaceManager::release_space_of_all_slot_allocators() {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   const uint32_t epoch = view.epoch;
   bool is_complete = co_await have_all_nodes_joined(session_);
@@ -149,10 +153,10 @@ Task<bool> SpaceManager::release_space_of_all_ledgers() {
 Task<bool> SpaceManager::serve_exclusively(Instant request_time) {
   shortage_count.add();
   const LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kExclusive);
-  const bool is_all_space_released = co_await release_space_of_all_ledgers();
+  const bool is_all_space_released = co_await release_space_of_all_slot_allocators();
   monitor_.expire_estimate();
-  while (!ledger_.claim_requests.empty() &&
-         ledger_.claim_requests.front().start_time <= request_time) {
+  while (!slot_allocator_.claim_requests.empty() &&
+         slot_allocator_.claim_requests.front().start_time <= request_time) {
     if (!co_await serve_first_request(is_all_space_released)) {
       co_return false;
     }
@@ -161,9 +165,9 @@ Task<bool> SpaceManager::serve_exclusively(Instant request_time) {
 }
 
 Task<bool> SpaceManager::serve_first_request(bool is_all_space_released) {
-  const ChunkKind kind = ledger_.claim_requests.front().kind;
-  const uint64_t unit_count = ledger_.claim_requests.front().unit_count;
-  const bool may_use_reserve = ledger_.claim_requests.front().may_use_reserve;
+  const ChunkKind kind = slot_allocator_.claim_requests.front().kind;
+  const uint64_t unit_count = slot_allocator_.claim_requests.front().unit_count;
+  const bool may_use_reserve = slot_allocator_.claim_requests.front().may_use_reserve;
   if (!is_all_space_released) {
     kinds_[kind].target_unit_count =
         std::max(kinds_[kind].target_unit_count, kMinTargetUnitCounts[kind]);
@@ -173,16 +177,17 @@ Task<bool> SpaceManager::serve_first_request(bool is_all_space_released) {
     co_return false;
   }
   // The request may have been cancelled meanwhile.
-  if (ledger_.claim_requests.empty() || ledger_.claim_requests.front().kind != kind ||
-      ledger_.claim_requests.front().may_use_reserve != may_use_reserve) {
+  if (slot_allocator_.claim_requests.empty() ||
+      slot_allocator_.claim_requests.front().kind != kind ||
+      slot_allocator_.claim_requests.front().may_use_reserve != may_use_reserve) {
     co_return true;
   }
-  ClaimRequest& request = ledger_.claim_requests.front();
+  ClaimRequest& request = slot_allocator_.claim_requests.front();
   const bool is_exhausted = !is_filled || !*is_filled;
-  if (is_exhausted ? ledger_.get_available_unit_count(kind) > 0 &&
-                         (may_use_reserve || !ledger_.has_reserve_units)
-                   : ledger_.can_serve_request(request)) {
-    ledger_.claim_units(kind, request.unit_count, *request.claims);
+  if (is_exhausted ? slot_allocator_.get_available_unit_count(kind) > 0 &&
+                         (may_use_reserve || !slot_allocator_.has_reserve_units)
+                   : slot_allocator_.can_serve_request(request)) {
+    slot_allocator_.claim_units(kind, request.unit_count, *request.claims);
   } else if (!is_filled) {
     request.status = tl::unexpected(is_filled.error());
   } else if (!*is_filled || request.claims->size() == ReservationPage::kCapacity) {
@@ -203,15 +208,16 @@ Task<> SpaceManager::make_room_in_reservation(ChunkKind kind) {
   full_reservation_count.add();
   co_await sleep_for(std::chrono::milliseconds(1));
   const auto is_blocked = [&] {
-    return !ledger_.claim_requests.empty() && ledger_.claim_requests.front().kind == kind &&
-           !ledger_.can_serve_request(ledger_.claim_requests.front()) &&
-           ledger_.get_run_capacity(kind) == 0;
+    return !slot_allocator_.claim_requests.empty() &&
+           slot_allocator_.claim_requests.front().kind == kind &&
+           !slot_allocator_.can_serve_request(slot_allocator_.claim_requests.front()) &&
+           slot_allocator_.get_run_capacity(kind) == 0;
   };
   if (is_blocked()) {
-    ledger_.release_claims_of_later_requests();
+    slot_allocator_.release_claims_of_later_requests();
   }
   for (const ChunkKind other_kind : kUnitKinds) {
-    if (other_kind != kind && is_blocked() && !ledger_.has_reservation_capacity(1)) {
+    if (other_kind != kind && is_blocked() && !slot_allocator_.has_reservation_capacity(1)) {
       co_await service_.release_reservation(other_kind);
     }
   }
@@ -219,19 +225,19 @@ Task<> SpaceManager::make_room_in_reservation(ChunkKind kind) {
 
 Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_count,
                                                   bool may_use_reserve) {
-  if (ledger_.has_reserve_units && !may_use_reserve) {
+  if (slot_allocator_.has_reserve_units && !may_use_reserve) {
     if (co_await monitor_.estimate_unreserved_bytes() == 0) {
       co_return false;
     }
-    ledger_.has_reserve_units = false;
+    slot_allocator_.has_reserve_units = false;
   }
   KindState& state = kinds_[kind];
   std::set<uint64_t> failed_regions;
-  while (ledger_.get_available_unit_count(kind) < unit_count &&
-         ledger_.get_run_capacity(kind) > 0) {
+  while (slot_allocator_.get_available_unit_count(kind) < unit_count &&
+         slot_allocator_.get_run_capacity(kind) > 0) {
     const uint64_t unreserved_count =
         co_await monitor_.estimate_unreserved_bytes() / get_unit_bytes(kind);
-    const uint64_t available_count = ledger_.get_available_unit_count(kind);
+    const uint64_t available_count = slot_allocator_.get_available_unit_count(kind);
     if (available_count >= unit_count) {
       break;
     }
@@ -254,7 +260,7 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
       missing_count = std::min(
           {missing_count, unreserved_count, std::max(share, unit_count - available_count)});
     }
-    ledger_.has_reserve_units |= missing_count > unreserved_count;
+    slot_allocator_.has_reserve_units |= missing_count > unreserved_count;
     const Result<bool> has_reserved =
         co_await reserve_units(session_, state.candidate, kind, missing_count);
     if (has_reserved && *has_reserved) {
@@ -284,7 +290,7 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
 
 bool SpaceManager::may_need_maintenance(ChunkKind kind) const {
   const KindState& state = kinds_[kind];
-  const uint64_t available_count = ledger_.get_available_unit_count(kind);
+  const uint64_t available_count = slot_allocator_.get_available_unit_count(kind);
   // An idle kind has no deadline, and gets one when it has units again.
   return state.is_idle ? available_count > 0 : 2 * available_count < state.target_unit_count;
 }
@@ -292,8 +298,8 @@ bool SpaceManager::may_need_maintenance(ChunkKind kind) const {
 Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
   KindState& state = kinds_[kind];
   const Instant now = get_time();
-  const uint64_t available_count = ledger_.get_available_unit_count(kind);
-  const Instant idle_time = ledger_.claim_times[kind] + kIdleTimeout;
+  const uint64_t available_count = slot_allocator_.get_available_unit_count(kind);
+  const Instant idle_time = slot_allocator_.claim_times[kind] + kIdleTimeout;
   state.is_idle = now >= idle_time;
   if (state.is_idle) {
     state.target_unit_count = 0;
@@ -303,8 +309,9 @@ Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
     co_return Instant::max();
   }
   if (2 * available_count < state.target_unit_count && now >= state.next_attempt_time) {
-    const auto is_filled = co_await fill_reservation(kind, state.target_unit_count / 2 + 1,
-                                                     /*may_use_reserve=*/ledger_.has_reserve_units);
+    const auto is_filled =
+        co_await fill_reservation(kind, state.target_unit_count / 2 + 1,
+                                  /*may_use_reserve=*/slot_allocator_.has_reserve_units);
     if (!is_filled || !*is_filled) {
       state.next_attempt_time = now + kFrequentRefillInterval;
     }
@@ -314,18 +321,19 @@ Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
 
 Task<> SpaceManager::prefetch_inode_locks() {
   const auto count_upcoming = [this] {
-    return std::min(ledger_.get_available_unit_count(ChunkKind::kInodes), kPrefetchedInodeCount);
+    return std::min(slot_allocator_.get_available_unit_count(ChunkKind::kInodes),
+                    kPrefetchedInodeCount);
   };
   // Requests a batch once half of the previous one has been used.
   const auto needs_batch = [&] {
     const uint64_t count = count_upcoming();
-    return count > 0 && session_.locks->get_cached_mode(get_upcoming_inode(ledger_, count / 2)) !=
-                            LockMode::kExclusive;
+    return count > 0 && session_.locks->get_cached_mode(
+                            get_upcoming_inode(slot_allocator_, count / 2)) != LockMode::kExclusive;
   };
   for (;;) {
-    co_await wait_for_change(ledger_, needs_batch);
+    co_await wait_for_change(slot_allocator_, needs_batch);
     for (uint64_t index = 0; index < count_upcoming(); ++index) {
-      session_.locks->prefetch(get_upcoming_inode(ledger_, index), LockMode::kExclusive);
+      session_.locks->prefetch(get_upcoming_inode(slot_allocator_, index), LockMode::kExclusive);
     }
   }
 }

@@ -6,13 +6,14 @@
 // ENOSPC must mean that the volume is full. Every node therefore holds the space lock shared while
 // it has a reservation. A node that finds nothing in the bitmaps takes that lock exclusively, which
 // makes the others return their reservations. It then asks each member, by a broadcast on the lock
-// of its ledger, to free every orphan that is not open, and searches again. A node takes the space
-// lock before it opens its journal, so a closed journal shows a member that it does not cover yet.
+// of its slot allocator, to free every orphan that is not open, and searches again. A node takes
+// the space lock before it opens its journal, so a closed journal shows a member that it does not
+// cover yet.
 
 #include "fs/allocation/regions.h"
 #include "fs/allocation/space_monitor.h"
 #include "fs/operations/context.h"
-#include "fs/operations/ledger_adopter.h"
+#include "fs/operations/slot_allocator_adopter.h"
 
 namespace tandemfs {
 
@@ -47,7 +48,7 @@ class SpaceManager {
   // space of a node that is being recovered or is joining.
   Task<bool> serve_exclusively(Instant request_time);
   // Requires the space lock in kExclusive. Returns whether all unused space is in the bitmaps.
-  Task<bool> release_space_of_all_ledgers();
+  Task<bool> release_space_of_all_slot_allocators();
   // Refills until `unit_count` units are available or the reservation can take no more. Returns
   // false if the bitmaps ran out, or have only the reserve for root and that may not be used.
   Task<Result<bool>> fill_reservation(ChunkKind kind, uint64_t unit_count, bool may_use_reserve);
@@ -62,9 +63,9 @@ class SpaceManager {
   Task<> prefetch_inode_locks();
 
   OperationContext& session_;
-  Ledger& ledger_;
-  LedgerService service_;
-  LedgerAdopter adopter_;
+  SlotAllocator& slot_allocator_;
+  SlotAllocatorService service_;
+  SlotAllocatorAdopter adopter_;
   SpaceMonitor monitor_{session_};
   PerKind<KindState> kinds_;
   TaskScope scope_;

@@ -16,14 +16,15 @@ bool is_valid_range(const LockedRange& range) {
          range.address % kSectorBytes == 0;
 }
 
-// A failed node loses the lock of its ledger only once its journal has been replayed.
+// A failed node loses the lock of its slot allocator only once its journal has been replayed.
 Task<Status> write_home_on_all_nodes(CoherenceContext& session) {
   TaskScope requests;
   for (uint32_t slot = 0; slot < session.superblock.slot_count; ++slot) {
-    requests.spawn(slot == session.options.node_id
-                       ? session.journal->write_all_home()
-                       : session.locks->broadcast_to_all_holders(
-                             Ledger::get_resource(session.superblock, slot), kWriteHomeNotice));
+    requests.spawn(
+        slot == session.options.node_id
+            ? session.journal->write_all_home()
+            : session.locks->broadcast_to_all_holders(
+                  SlotAllocator::get_resource(session.superblock, slot), kWriteHomeNotice));
   }
   co_await requests.join();
   co_return {};

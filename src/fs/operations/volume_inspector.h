@@ -8,7 +8,8 @@
 
 namespace tandemfs {
 
-// The argument of a broadcast on a ledger's lock, at which its node writes all its changes home.
+// The argument of a broadcast on a slot allocator's lock, at which its node writes all its changes
+// home.
 inline constexpr uint64_t kWriteHomeNotice = UINT64_MAX - 4;
 
 // Implements LockOwner::handle_broadcast for it.

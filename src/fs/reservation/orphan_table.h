@@ -1,8 +1,8 @@
 #pragma once
 
-// A ledger's inodes with no link. The slot has a fixed number of pages for them. Orphans that stay
-// referenced could fill those and block every other unlink, so the table grows by overflow pages
-// until half of the slot's capacity is left for the others, and shrinks again.
+// A slot allocator's inodes with no link. The slot has a fixed number of pages for them. Orphans
+// that stay referenced could fill those and block every other unlink, so the table grows by
+// overflow pages until half of the slot's capacity is left for the others, and shrinks again.
 
 #include <functional>
 #include <set>

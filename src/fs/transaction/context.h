@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fs/buffer/context.h"
-#include "fs/reservation/ledger.h"
+#include "fs/reservation/slot_allocator.h"
 #include "fs/transaction/change_sequences.h"
 #include "fs/transaction/reference_table.h"
 #include "membership/membership_client.h"
@@ -45,8 +45,8 @@ struct TransactionContext : BufferContext {
   virtual Task<> query_size_subscribers(InodeId inode) = 0;
 
   NodeContext& node;
-  LockGuard ledger_guard;
-  std::unique_ptr<Ledger> ledger;
+  LockGuard slot_allocator_guard;
+  std::unique_ptr<SlotAllocator> slot_allocator;
   // The changes of names that no caller may see before they are durable.
   ChangeSequences<NameKey> hidden_name_changes;
   // The last record with a change by a caller, as opposed to background work.

@@ -38,7 +38,7 @@ Task<> TransactionExecutor::serve_transactions() {
       LatencyHistogram* task_latency = &other_wait_latency;
       Task<Status> task;
       if (error_code_ == kRestart) {
-        if (transaction.absorbable_request_) {
+        if (transaction.coalescable_request_) {
           task_latency = &lock_wait_latency;
         } else if (!transaction.page_requests_.empty()) {
           task_latency = &page_wait_latency;

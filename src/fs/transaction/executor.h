@@ -61,9 +61,9 @@ class TypedTransactionBody : public TransactionBody {
 // transactions too. Destruction cancels the transaction in progress.
 class TransactionExecutor {
  public:
-  // Uses the session's own ledger unless `ledger` is given.
-  explicit TransactionExecutor(TransactionContext& session, Ledger* ledger = nullptr)
-      : session_(session), transaction_(session, ledger) {}
+  // Uses the session's own slot allocator unless `slot_allocator` is given.
+  explicit TransactionExecutor(TransactionContext& session, SlotAllocator* slot_allocator = nullptr)
+      : session_(session), transaction_(session, slot_allocator) {}
 
   // Runs `body` as far as it can without a wait, and returns whether its result is ready.
   bool start_execution(TransactionBody& body, Completion& completion, OperationKind kind);
@@ -93,9 +93,9 @@ namespace detail {
 template <typename Body>
 class TransactionAwaiter final : TypedTransactionBody<std::reference_wrapper<Body>> {
  public:
-  TransactionAwaiter(TransactionContext& session, Body& body, Ledger* ledger)
+  TransactionAwaiter(TransactionContext& session, Body& body, SlotAllocator* slot_allocator)
       : TransactionAwaiter::TypedTransactionBody([&] { return std::ref(body); }),
-        executor_(session, ledger) {}
+        executor_(session, slot_allocator) {}
 
   bool await_ready() {
     return executor_.start_execution(*this, completion_, OperationKind::kBackground);
@@ -117,8 +117,8 @@ class TransactionAwaiter final : TypedTransactionBody<std::reference_wrapper<Bod
 // it is simply cancelled with the session.
 template <typename Body>
 Task<BodyResult<Body>> run_transaction(TransactionContext& session, Body body,
-                                       Ledger* ledger = nullptr) {
-  co_return co_await detail::TransactionAwaiter(session, body, ledger);
+                                       SlotAllocator* slot_allocator = nullptr) {
+  co_return co_await detail::TransactionAwaiter(session, body, slot_allocator);
 }
 
 }  // namespace tandemfs

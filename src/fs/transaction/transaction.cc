@@ -16,7 +16,7 @@ namespace {
 
 Counter restart_count("fs.transaction_restarts");
 Counter retry_count("fs.retries_from_lock_queue");
-Counter absorbed_rename_count("fs.absorbed_renames");
+Counter coalesced_rename_count("fs.absorbed_renames");
 Counter abandoned_wait_count("fs.abandoned_absorption_waits");
 Counter page_read_count("fs.page_reads");
 
@@ -49,20 +49,21 @@ tl::unexpected<Error> report_corrupt_page(uint64_t address) {
 
 bool is_corruption(const Error& error) { return error.message.starts_with(kCorruptionMessage); }
 
-Transaction::Transaction(TransactionContext& session, Ledger* ledger)
-    : session_(session), ledger_(ledger != nullptr ? ledger : session.ledger.get()) {}
+Transaction::Transaction(TransactionContext& session, SlotAllocator* slot_allocator)
+    : session_(session),
+      slot_allocator_(slot_allocator != nullptr ? slot_allocator : session.slot_allocator.get()) {}
 
 Transaction::~Transaction() {
   if (!claims_.empty()) {
     discard_changes();
-    ledger_->release_claims(claims_);
+    slot_allocator_->release_claims(claims_);
   }
 }
 
 tl::unexpected<Error> Transaction::restart_after(std::function<Task<Status>()> precondition) {
   // The precondition may need space itself, and claims occupy the reservation page.
   precondition_ = [this, precondition = std::move(precondition)] {
-    ledger_->release_claims(claims_);
+    slot_allocator_->release_claims(claims_);
     return precondition();
   };
   return make_error(kRestart);
@@ -116,10 +117,10 @@ Status Transaction::acquire_lock(ResourceId resource, LockMode mode) {
     }
     return held->is_held() ? Status() : make_error(kRestart);
   }
-  const bool is_absorbable =
-      absorbable_name != nullptr && get_resource_class(resource) == ResourceClass::kBucket;
-  if (is_absorbable && resource == absorbed_bucket_) {
-    return make_error(kAbsorbed);
+  const bool is_coalescable =
+      coalescable_name != nullptr && get_resource_class(resource) == ResourceClass::kBucket;
+  if (is_coalescable && resource == coalesced_bucket_) {
+    return make_error(kCoalesced);
   }
   if (LockGuard guard = session_.locks->try_acquire(resource, mode)) {
     held = &locks_.emplace_back();
@@ -128,8 +129,8 @@ Status Transaction::acquire_lock(ResourceId resource, LockMode mode) {
     held->guard = std::move(guard);
     return {};
   }
-  if (is_absorbable && !has_missing_lock_) {
-    absorbable_request_ = {resource, absorbable_name->prepare_wait(*session_.locks, resource)};
+  if (is_coalescable && !has_missing_lock_) {
+    coalescable_request_ = {resource, coalescable_name->prepare_wait(*session_.locks, resource)};
     return make_error(kRestart);
   }
   return add_missing_lock(resource, mode);
@@ -152,10 +153,10 @@ void Transaction::clear_locked_state() {
     pinned_pages_.clear();
   }
   states_.clear();
-  absorbed_bucket_ = 0;
+  coalesced_bucket_ = 0;
 }
 
-Task<Status> Transaction::wait_unless_absorbed(AbsorbableRequest request) {
+Task<Status> Transaction::wait_unless_coalesced(CoalescableRequest request) {
   TaskScope wait_scope;
   TaskScope watchers;
   for (const HeldLock& held : locks_) {
@@ -172,8 +173,8 @@ Task<Status> Transaction::wait_unless_absorbed(AbsorbableRequest request) {
   } else if (*guard) {
     adopt_guard(request.bucket, std::move(*guard));
   } else {
-    absorbed_rename_count.add();
-    absorbed_bucket_ = request.bucket;
+    coalesced_rename_count.add();
+    coalesced_bucket_ = request.bucket;
   }
   co_return {};
 }
@@ -225,7 +226,7 @@ bool Transaction::accept_guard(HeldLock& held, LockGuard guard) {
 void Transaction::cache_image(ResourceId resource_id, uint64_t address, SharedBytes image) {
   const HeldLock* held = find_lock(resource_id);
   if (held == nullptr) {
-    return;  // A ledger page; the Ledger is its cache.
+    return;  // A slot allocator page; the SlotAllocator is its cache.
   }
   LockCache& cache = held->guard.get_cache();
   if (address == get_resource_address(resource_id)) {
@@ -344,8 +345,8 @@ void Transaction::discard_changes() {
   }
   pages_.clear();
   data_.clear();
-  if (!ledger_changes.empty()) {
-    ledger_changes = {};
+  if (!slot_allocator_changes.empty()) {
+    slot_allocator_changes = {};
   }
   for (Claim& claim : claims_) {
     claim.used_unit_count = 0;
@@ -371,8 +372,8 @@ Task<Status> Transaction::begin_restart() {
   if (has_missing_lock_) {
     return {};
   }
-  if (absorbable_request_) {
-    return wait_unless_absorbed(std::move(*absorbable_request_));
+  if (coalescable_request_) {
+    return wait_unless_coalesced(std::move(*coalescable_request_));
   }
   return page_requests_.empty() ? std::move(task_) : read_requested_pages();
 }
@@ -380,7 +381,7 @@ Task<Status> Transaction::begin_restart() {
 void Transaction::end_restart() {
   precondition_ = nullptr;
   task_ = {};
-  absorbable_request_.reset();
+  coalescable_request_.reset();
   page_requests_.clear();
   retryable_resources_.clear();
 }
@@ -390,7 +391,7 @@ void Transaction::end_restart() {
   release_locks();
   discard_changes();
   if (!claims_.empty()) {
-    ledger_->release_claims(claims_);
+    slot_allocator_->release_claims(claims_);
   }
   static_cast<TransactionAnnotations&>(*this) = {};
   reported_caller_ = nullptr;

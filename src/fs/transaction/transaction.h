@@ -7,7 +7,7 @@
 // before the commit, and may run any number of times. See journal/transaction-core.md.
 //
 // Deadlock is excluded because a transaction waits only for a lock above all that it holds, and
-// waits for space with no lock at all. See journal/lock-order.md, and rename_absorption.h for the
+// waits for space with no lock at all. See journal/lock-order.md, and rename_coalescing.h for the
 // one exception.
 
 #include <any>
@@ -23,8 +23,8 @@ struct DataChange;
 
 // An Error code that never leaves a transaction.
 inline constexpr int kRestart = -1;
-// An Error code of Transaction::acquire_lock; see rename_absorption.h.
-inline constexpr int kAbsorbed = -2;
+// An Error code of Transaction::acquire_lock; see rename_coalescing.h.
+inline constexpr int kCoalesced = -2;
 
 template <typename T>
 bool is_restart(const Result<T>& result) {
@@ -53,14 +53,15 @@ struct Completion {
   }
 };
 
-// A name in a bucket, whose overwrite by another node ends the wait for that bucket with kAbsorbed.
-class AbsorbableName {
+// A name in a bucket, whose overwrite by another node ends the wait for that bucket with
+// kCoalesced.
+class CoalescableName {
  public:
   // Precedes the wait for `bucket`. Returns the key for LockClient::acquire_unless_overwritten.
   virtual std::string prepare_wait(LockClient& locks, ResourceId bucket) const = 0;
 
  protected:
-  ~AbsorbableName() = default;
+  ~CoalescableName() = default;
 };
 
 // Distinguishes the objects of one type in Transaction::get_state.
@@ -75,12 +76,12 @@ enum class InodeUse : uint8_t {
 
 // What the layers above record in a transaction. Restarts keep it.
 struct TransactionAnnotations {
-  uint64_t written_byte_count = 0;                  // For JournaledChange::byte_count.
-  DataChange* data_change = nullptr;                // Set if a caller changes file data.
-  const AbsorbableName* absorbable_name = nullptr;  // Set while its bucket is being locked.
-  ResourceId root_upgrade_resource = 0;             // The last one that Directory has asked for.
-  bool counts_subdirectories = false;               // Set by record_directory_change.
-  bool has_recorded_access = false;                 // For Prefetcher::record_access.
+  uint64_t written_byte_count = 0;                    // For JournaledChange::byte_count.
+  DataChange* data_change = nullptr;                  // Set if a caller changes file data.
+  const CoalescableName* coalescable_name = nullptr;  // Set while its bucket is being locked.
+  ResourceId root_upgrade_resource = 0;               // The last one that Directory has asked for.
+  bool counts_subdirectories = false;                 // Set by record_directory_change.
+  bool has_recorded_access = false;                   // For Prefetcher::record_access.
   InodeUse inode_use = InodeUse::kContent;
   // A call of the filesystem returns its result. That call is answered, and local callers see the
   // change, only once it is durable.
@@ -181,8 +182,8 @@ class Transaction : public TransactionAnnotations {
   // Claims and takes one unit, and returns its address.
   Result<uint64_t> allocate_unit(ChunkKind kind);
 
-  void free_run(Run run) { ledger_changes.freed.push_back(run); }
-  // Frees some of the ledger's available units of `kind`, and all of them if it can.
+  void free_run(Run run) { slot_allocator_changes.freed.push_back(run); }
+  // Frees some of the slot allocator's available units of `kind`, and all of them if it can.
   void free_available_units(ChunkKind kind);
   // Replaces a page that has been read with a tombstone, and frees it.
   void free_page(ResourceId resource_id, uint64_t address, ChunkKind kind);
@@ -213,7 +214,7 @@ class Transaction : public TransactionAnnotations {
   // Runs `action` after a successful commit, with the locks still held.
   void run_after_commit(auto action) { commit_actions_.emplace_back(std::move(action)); }
 
-  LedgerChanges ledger_changes;
+  SlotAllocatorChanges slot_allocator_changes;
 
  private:
   friend class TransactionExecutor;
@@ -232,7 +233,7 @@ class Transaction : public TransactionAnnotations {
     uint64_t address = 0;
     uint64_t page_bytes = 0;
   };
-  struct AbsorbableRequest {
+  struct CoalescableRequest {
     ResourceId bucket = 0;
     std::string key;
   };
@@ -248,7 +249,7 @@ class Transaction : public TransactionAnnotations {
     co_return {};
   }
 
-  Transaction(TransactionContext& session, Ledger* ledger);
+  Transaction(TransactionContext& session, SlotAllocator* slot_allocator);
   ~Transaction();
 
   HeldLock* find_lock(ResourceId resource);
@@ -258,7 +259,7 @@ class Transaction : public TransactionAnnotations {
   void release_locks();
   // Forgets what is valid only while the transaction keeps all its locks.
   void clear_locked_state();
-  Task<Status> wait_unless_absorbed(AbsorbableRequest request);
+  Task<Status> wait_unless_coalesced(CoalescableRequest request);
   bool is_retryable(const HeldLock& held) const;
 
   // The steps of a restart, in order. The first returns the task to await, if any.
@@ -278,12 +279,12 @@ class Transaction : public TransactionAnnotations {
   uint64_t count_unused_units(ChunkKind kind) const;
   bool may_use_reserve() const { return reported_caller_ == nullptr || reported_caller_->uid == 0; }
   uint64_t count_claimable_units(ChunkKind kind) const {
-    return ledger_->has_reserve_units && !may_use_reserve()
+    return slot_allocator_->has_reserve_units && !may_use_reserve()
                ? 0
-               : ledger_->get_available_unit_count(kind);
+               : slot_allocator_->get_available_unit_count(kind);
   }
   Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
-  bool check_ledger_capacity();
+  bool check_slot_allocator_capacity();
 
   Task<Status> run_preparations();
   bool is_ready_to_finish();
@@ -301,13 +302,13 @@ class Transaction : public TransactionAnnotations {
 
   TransactionContext& session_;
 
-  Ledger* ledger_;
+  SlotAllocator* slot_allocator_;
   const Credentials* reported_caller_ = nullptr;
   std::vector<HeldLock> locks_;
   // What the current run of the body has requested.
   bool has_missing_lock_ = false;
   boost::container::small_vector<ResourceId, 2> retryable_resources_;
-  std::optional<AbsorbableRequest> absorbable_request_;
+  std::optional<CoalescableRequest> coalescable_request_;
   std::vector<PageRequest> page_requests_;
   Task<Status> task_;
   std::vector<Task<Status>> preparations_;
@@ -315,7 +316,7 @@ class Transaction : public TransactionAnnotations {
   // and are null for an invalid page.
   boost::unordered_flat_map<std::pair<ResourceId, uint64_t>, SharedBytes> pinned_pages_;
   std::forward_list<std::pair<StateKey, std::any>> states_;
-  ResourceId absorbed_bucket_ = 0;
+  ResourceId coalesced_bucket_ = 0;
   std::vector<BufferedPage> pages_;
   std::vector<DataUpdate> data_;
   std::vector<Bytes> spare_images_;

@@ -48,23 +48,23 @@ Task<> Transaction::wait_until_ready_to_finish() {
 }
 
 bool Transaction::try_commit(Completion& completion) {
-  CHECK(!has_missing_lock_ && page_requests_.empty() && !task_ && !absorbable_request_);
+  CHECK(!has_missing_lock_ && page_requests_.empty() && !task_ && !coalescable_request_);
   if (!std::ranges::all_of(commit_conditions_, [](const auto& holds) { return holds(); })) {
     failed_condition_count.add();
     return false;
   }
-  if (!(pages_.empty() && ledger_changes.empty()) && !session_.journal->has_backing()) {
+  if (!(pages_.empty() && slot_allocator_changes.empty()) && !session_.journal->has_backing()) {
     precondition_ = [this] { return session_.journal->allocate_backing(); };
     return false;
   }
-  if (ledger_ != nullptr && !(claims_.empty() && ledger_changes.empty())) {
-    if (!check_ledger_capacity()) {
+  if (slot_allocator_ != nullptr && !(claims_.empty() && slot_allocator_changes.empty())) {
+    if (!check_slot_allocator_capacity()) {
       return false;
     }
-    ledger_->apply_changes(
-        claims_, ledger_changes,
+    slot_allocator_->apply_changes(
+        claims_, slot_allocator_changes,
         [this](uint64_t address, Bytes image) {
-          pages_.push_back({ledger_->get_resource(), address, std::move(image)});
+          pages_.push_back({slot_allocator_->get_resource(), address, std::move(image)});
         },
         claims_.empty() ? Bytes() : take_image_buffer());
   }

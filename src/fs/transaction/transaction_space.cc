@@ -1,4 +1,4 @@
-// What a transaction takes from its ledger and returns to it.
+// What a transaction takes from its slot allocator and returns to it.
 
 #include <spdlog/spdlog.h>
 
@@ -18,45 +18,47 @@ Counter orphan_table_wait_count("fs.waits_for_orphan_table");
 // closed files can then still free space.
 constexpr size_t kClosedOrphanEntryCount = 16;
 
-Task<Status> wait_for_free_queue(Ledger& ledger, size_t run_count) {
+Task<Status> wait_for_free_queue(SlotAllocator& slot_allocator, size_t run_count) {
   free_queue_wait_count.add();
-  while (!ledger.has_free_queue_capacity(run_count)) {
-    ledger.free_queue_changed.notify_all();
-    co_await ledger.free_queue_waiters.wait();
-    if (ledger.unreturned_run_count + run_count > FreeQueuePage::kCapacity) {
+  while (!slot_allocator.has_free_queue_capacity(run_count)) {
+    slot_allocator.free_queue_changed.notify_all();
+    co_await slot_allocator.free_queue_waiters.wait();
+    if (slot_allocator.unreturned_run_count + run_count > FreeQueuePage::kCapacity) {
       co_return make_error(EIO);
     }
   }
   co_return {};
 }
 
-bool has_unreserved_orphan_entry(const Ledger& ledger) {
-  return ledger.get_orphan_count() + kClosedOrphanEntryCount < ledger.orphans.get_capacity();
+bool has_unreserved_orphan_entry(const SlotAllocator& slot_allocator) {
+  return slot_allocator.get_orphan_count() + kClosedOrphanEntryCount <
+         slot_allocator.orphans.get_capacity();
 }
 
 // `guard` is of the inode's lock, or empty.
-bool can_add_orphan(const TransactionContext& session, const Ledger& ledger, const Orphan& orphan,
-                    const LockGuard& guard) {
-  if (orphan.is_truncation != 0 || has_unreserved_orphan_entry(ledger)) {
-    return ledger.has_orphan_capacity(orphan.is_truncation != 0);
+bool can_add_orphan(const TransactionContext& session, const SlotAllocator& slot_allocator,
+                    const Orphan& orphan, const LockGuard& guard) {
+  if (orphan.is_truncation != 0 || has_unreserved_orphan_entry(slot_allocator)) {
+    return slot_allocator.has_orphan_capacity(orphan.is_truncation != 0);
   }
-  return ledger.has_orphan_capacity(/*is_truncation=*/false) && guard &&
+  return slot_allocator.has_orphan_capacity(/*is_truncation=*/false) && guard &&
          !guard.may_have_subscribers() &&
          !session.has_size_subscriber(get_inode_resource(get_inode_id(orphan)));
 }
 
 // The table stays full only if all its inodes are open. The timeout outlasts a recovery.
-Task<Status> wait_for_orphan_table(TransactionContext& session, Ledger& ledger, Orphan orphan) {
+Task<Status> wait_for_orphan_table(TransactionContext& session, SlotAllocator& slot_allocator,
+                                   Orphan orphan) {
   orphan_table_wait_count.add();
   const InodeId inode = get_inode_id(orphan);
   const Duration timeout = 10 * session.node.options.cluster.lease;
   co_await session.query_size_subscribers(inode);
   while (!can_add_orphan(
-      session, ledger, orphan,
+      session, slot_allocator, orphan,
       session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive))) {
-    if (!co_await ledger.orphan_removed.wait_for(timeout)) {
+    if (!co_await slot_allocator.orphan_removed.wait_for(timeout)) {
       spdlog::error("cannot unlink: all {} entries of the orphan table are referenced inodes",
-                    ledger.get_orphan_count());
+                    slot_allocator.get_orphan_count());
       co_return make_error(ENOSPC);
     }
   }
@@ -72,9 +74,9 @@ void Transaction::free_page(ResourceId resource_id, uint64_t address, ChunkKind 
 }
 
 void Transaction::free_available_units(ChunkKind kind) {
-  const std::vector<Run>& runs = ledger_->get_available_runs(kind);
-  while (!runs.empty() && claims_.size() < Ledger::kMaxFreedRunCount) {
-    ledger_->claim_units(kind, runs.front().unit_count, claims_);
+  const std::vector<Run>& runs = slot_allocator_->get_available_runs(kind);
+  while (!runs.empty() && claims_.size() < SlotAllocator::kMaxFreedRunCount) {
+    slot_allocator_->claim_units(kind, runs.front().unit_count, claims_);
   }
   for (Claim& claim : claims_) {
     claim.used_unit_count = claim.run.unit_count;
@@ -97,7 +99,7 @@ Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
   }
   const uint64_t missing_count = unit_count - unused_count;
   if (count_claimable_units(kind) >= missing_count) {
-    ledger_->claim_units(kind, missing_count, claims_);
+    slot_allocator_->claim_units(kind, missing_count, claims_);
     return unit_count;
   }
   if (unused_count > 0 && has_short_claim_[kind]) {
@@ -115,8 +117,8 @@ Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
                        .claims = &claims_,
                        .start_time = get_time(),
                        .may_use_reserve = may_use_reserve()};
-  ledger_->claim_requests.push_back(request);
-  ledger_->reservation_changed.notify_all();
+  slot_allocator_->claim_requests.push_back(request);
+  slot_allocator_->reservation_changed.notify_all();
   co_await request.completed.wait();
   // A write may have claimed all free blocks as data before it needs an extent node. Its next run
   // is shorter.
@@ -126,7 +128,7 @@ Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
     std::vector<Claim> data_claims;
     std::ranges::copy_if(claims_, std::back_inserter(data_claims), is_data);
     std::erase_if(claims_, is_data);
-    ledger_->release_claims(data_claims);
+    slot_allocator_->release_claims(data_claims);
     co_return co_await wait_for_claim(kind, unit_count);
   }
   // SpaceManager prefetches only the locks of unclaimed inodes. A later request would keep the
@@ -157,19 +159,21 @@ Result<uint64_t> Transaction::allocate_unit(ChunkKind kind) {
   return allocate_run(kind, 1).address;
 }
 
-bool Transaction::check_ledger_capacity() {
+bool Transaction::check_slot_allocator_capacity() {
   // Claims may have divided runs since the body read the capacity. Its next run reserves less.
-  if (!ledger_->has_reservation_capacity(ledger_changes.reserved.size())) {
+  if (!slot_allocator_->has_reservation_capacity(slot_allocator_changes.reserved.size())) {
     return false;
   }
-  const size_t freed_count = ledger_changes.freed.size();
-  CHECK(freed_count <= Ledger::kMaxFreedRunCount);
-  if (!ledger_->has_free_queue_capacity(freed_count)) {
-    precondition_ = [=, this] { return wait_for_free_queue(*ledger_, freed_count); };
-  } else if (const std::optional<Orphan> orphan = ledger_changes.added_orphan;
-             orphan && !can_add_orphan(session_, *ledger_, *orphan,
+  const size_t freed_count = slot_allocator_changes.freed.size();
+  CHECK(freed_count <= SlotAllocator::kMaxFreedRunCount);
+  if (!slot_allocator_->has_free_queue_capacity(freed_count)) {
+    precondition_ = [=, this] { return wait_for_free_queue(*slot_allocator_, freed_count); };
+  } else if (const std::optional<Orphan> orphan = slot_allocator_changes.added_orphan;
+             orphan && !can_add_orphan(session_, *slot_allocator_, *orphan,
                                        get_guard(get_inode_resource(get_inode_id(*orphan))))) {
-    precondition_ = [=, this] { return wait_for_orphan_table(session_, *ledger_, *orphan); };
+    precondition_ = [=, this] {
+      return wait_for_orphan_table(session_, *slot_allocator_, *orphan);
+    };
   }
   return !precondition_;
 }

@@ -88,10 +88,10 @@ class Scrub {
     co_return page;
   }
 
-  // Its node never releases the lock of a ledger, but writes each page atomically.
+  // Its node never releases the lock of a slot allocator, but writes each page atomically.
   template <typename PageT>
-  Task<Result<std::optional<PageT>>> read_ledger_page(uint64_t address,
-                                                      std::string_view description) {
+  Task<Result<std::optional<PageT>>> read_slot_allocator_page(uint64_t address,
+                                                              std::string_view description) {
     return read_fixed_page({.address = address, .length = get_page_bytes(PageT::kType)},
                            description, &PageT::decode);
   }
@@ -111,9 +111,9 @@ class Scrub {
         CO_TRY(co_await device_.read(0, kSectorBytes));  // The device itself may have failed.
         report_structure("journal header", superblock_.get_journal_header_address(slot));
       }
-      CO_TRY(co_await read_ledger_page<FreeQueuePage>(superblock_.get_free_queue_address(slot),
-                                                      "free queue"));
-      const auto reservation = CO_TRY(co_await read_ledger_page<ReservationPage>(
+      CO_TRY(co_await read_slot_allocator_page<FreeQueuePage>(
+          superblock_.get_free_queue_address(slot), "free queue"));
+      const auto reservation = CO_TRY(co_await read_slot_allocator_page<ReservationPage>(
           superblock_.get_reservation_address(slot), "reservation"));
       for (uint64_t index = 0; reservation && index < reservation->orphan_page_count; ++index) {
         orphan_page_addresses.push_back(superblock_.get_orphan_page_address(slot, index));
@@ -122,7 +122,7 @@ class Scrub {
     // A reservation page can reach its home before an orphan page that it counts.
     CO_TRY(volume_.write_all_changes_home());
     for (const uint64_t address : orphan_page_addresses) {
-      CO_TRY(co_await read_ledger_page<OrphanPage>(address, "orphan page"));
+      CO_TRY(co_await read_slot_allocator_page<OrphanPage>(address, "orphan page"));
     }
     co_return Status();
   }

@@ -37,7 +37,7 @@ Task<Status> SpaceRebuilder::load(const std::set<uint64_t>& inconsistent_chunks)
                                inconsistent_chunks.contains(chunk)));
   }
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
-    CO_TRY(co_await load_ledger(slot));
+    CO_TRY(co_await load_slot_allocator(slot));
   }
   for (uint64_t chunk = 0; chunk < superblock.chunk_count; ++chunk) {
     if (!chunks_[chunk].is_trusted) {
@@ -89,7 +89,7 @@ Task<Status> SpaceRebuilder::load_chunk(uint64_t chunk, std::optional<ChunkKind>
   co_return Status();
 }
 
-Task<Status> SpaceRebuilder::load_ledger(uint32_t slot) {
+Task<Status> SpaceRebuilder::load_slot_allocator(uint32_t slot) {
   const auto reservation = CO_TRY(co_await context_.read_page<ReservationPage>(
       context_.superblock.get_reservation_address(slot)));
   const auto queue = CO_TRY(
@@ -294,7 +294,7 @@ uint64_t SpaceRebuilder::get_orphan_capacity() const {
 }
 
 Task<Status> SpaceRebuilder::store(std::span<const Orphan> orphans) {
-  CO_TRY(store_ledgers(orphans));
+  CO_TRY(store_slot_allocators(orphans));
   const uint64_t region_count = context_.superblock.get_region_count();
   for (uint64_t region = 0; region < region_count; ++region) {
     context_.options.on_progress("rebuilding bitmaps", region, region_count);
@@ -346,8 +346,8 @@ Task<Status> SpaceRebuilder::store_region(uint64_t region) {
   co_return Status();
 }
 
-// Any slot may hold an orphan: its node frees it, or another node that adopts the ledger.
-Status SpaceRebuilder::store_ledgers(std::span<const Orphan> orphans) {
+// Any slot may hold an orphan: its node frees it, or another node that adopts the slot allocator.
+Status SpaceRebuilder::store_slot_allocators(std::span<const Orphan> orphans) {
   const Superblock& superblock = context_.superblock;
   const uint64_t table_page_count = superblock.get_orphan_table_page_count();
   const auto take_page_items = [&] {

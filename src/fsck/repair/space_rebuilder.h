@@ -28,7 +28,7 @@ class SpaceRebuilder {
 
   // Whether the old state allows that `page` is a live page of its block's current use.
   bool may_be_live(const PageHeader& page) const;
-  // Whether a trusted header or a ledger has the unit as free.
+  // Whether a trusted header or a slot allocator has the unit as free.
   bool is_stated_free(uint64_t address, ChunkKind kind) const;
 
   // `image` is the valid page at `address`, or nullopt for an allocated unit that is corrupt.
@@ -49,13 +49,14 @@ class SpaceRebuilder {
   void free_page(uint64_t address);
 
   uint64_t get_orphan_capacity() const;
-  // Writes the chunk headers, the region pages and the slots' ledgers.
+  // Writes the chunk headers, the region pages and the slots' slot allocators.
   Task<Status> store(std::span<const Orphan> orphans);
 
  private:
   struct Chunk {
-    ChunkMap map;           // The allocated units are those that have been claimed.
-    UnitBitmap was_in_use;  // Allocated, and in no ledger. It has no bits if that is unknown.
+    ChunkMap map;  // The allocated units are those that have been claimed.
+    UnitBitmap
+        was_in_use;  // Allocated, and in no slot allocator. It has no bits if that is unknown.
     bool had_header = false;
     bool is_trusted = false;
 
@@ -72,7 +73,7 @@ class SpaceRebuilder {
   }
   Task<Status> load_chunk(uint64_t chunk, std::optional<ChunkKind> summary_kind,
                           uint64_t region_version, bool is_inconsistent);
-  Task<Status> load_ledger(uint32_t slot);
+  Task<Status> load_slot_allocator(uint32_t slot);
   Task<Status> detect_block_kinds(uint64_t chunk);
   Task<Status> scan_run(Run run, const UnitVisitor& visit);
   bool is_from_another_history(const PageHeader& page) const;
@@ -81,7 +82,7 @@ class SpaceRebuilder {
   std::optional<uint64_t> find_free_unit(ChunkKind kind, bool may_convert);
   Task<Result<ChunkUsage>> store_chunk(uint64_t chunk);
   Task<Status> store_region(uint64_t region);
-  Status store_ledgers(std::span<const Orphan> orphans);
+  Status store_slot_allocators(std::span<const Orphan> orphans);
 
   RepairContext& context_;
   std::vector<Chunk> chunks_;

@@ -24,7 +24,7 @@ void run_locked_step(Client& client, std::mt19937_64& random);
 // The search for a serial order is exponential in the number of renames that overlap.
 inline constexpr uint32_t kMaxRacingRecorderCount = 8;
 
-// Renames a file onto one name at the same time as other recorders, so that some are absorbed.
+// Renames a file onto one name at the same time as other recorders, so that some are coalesced.
 void run_racing_rename(Client& client, std::mt19937_64& random);
 
 // Changes and polls one directory. Right after a racing rename, all recorders do so at about the

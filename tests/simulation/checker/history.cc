@@ -95,7 +95,7 @@ std::string describe_result(const History& history, const Operation& operation) 
   if (operation.type == OperationType::kRename || operation.type == OperationType::kPut) {
     text += fmt::format(" source inode {} target inode {}{}", operation.renamed.source.number,
                         operation.renamed.target.value_or(InodeId()).number,
-                        operation.renamed.is_absorbed ? " absorbed" : "");
+                        operation.renamed.is_coalesced ? " coalesced" : "");
   } else if (operation.type == OperationType::kRead || operation.type == OperationType::kWrite ||
              operation.type == OperationType::kGetXattr) {
     text += fmt::format(" {} bytes, end {}, checksum {:x}", operation.byte_count,

@@ -2,7 +2,7 @@
 //
 // Each event has an interval, and may be next if it starts before every remaining event ends.
 // Events are tried in the order of their ends, which is nearly always a valid order already. The
-// exception is an absorbed rename, which returns after the rename that follows it.
+// exception is a coalesced rename, which returns after the rename that follows it.
 
 #include "simulation/checker/linearizability.h"
 
@@ -93,14 +93,14 @@ std::vector<HistoryEvent> collect_events(const std::vector<Operation>& operation
   return events;
 }
 
-// Whether `first` is a rename that may have absorbed the rename `second`.
-bool may_absorb(const HistoryEvent& first, const HistoryEvent& second) {
+// Whether `first` is a rename that may have coalesced the rename `second`.
+bool may_coalesce(const HistoryEvent& first, const HistoryEvent& second) {
   const Operation* rename = first.operation;
-  const Operation* absorbed = second.operation;
-  return rename != nullptr && absorbed != nullptr && absorbed->renamed.is_absorbed &&
-         !rename->renamed.is_absorbed && rename->rename_mode == RenameMode::kReplace &&
-         rename->target_directory == absorbed->target_directory &&
-         rename->target_name == absorbed->target_name;
+  const Operation* coalesced = second.operation;
+  return rename != nullptr && coalesced != nullptr && coalesced->renamed.is_coalesced &&
+         !rename->renamed.is_coalesced && rename->rename_mode == RenameMode::kReplace &&
+         rename->target_directory == coalesced->target_directory &&
+         rename->target_name == coalesced->target_name;
 }
 
 class Search {
@@ -210,7 +210,7 @@ class Search {
         continue;
       }
       for (const size_t other_index : frontier.pending) {
-        if (may_absorb(event, events_[other_index])) {
+        if (may_coalesce(event, events_[other_index])) {
           steps.push_back({Step::Type::kEvent, other_index});
         }
       }

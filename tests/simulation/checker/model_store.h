@@ -15,9 +15,9 @@ enum class Field : uint8_t {
   kContent,       // A ContentId.
   kPermissions,   // The low bits of the mode.
   kXattr,         // The checksum of the one extended attribute.
-  kReplacedFile,  // Of a file whose rename may have been absorbed: 1 + the FileTag that it
+  kReplacedFile,  // Of a file whose rename may have been coalesced: 1 + the FileTag that it
                   // replaced.
-  kIsAbsorbed,    // 1 once a rename of the file has reported that it was absorbed.
+  kIsCoalesced,   // 1 once a rename of the file has reported that it was coalesced.
 };
 
 struct ModelKey {

@@ -18,7 +18,7 @@ class OperationCheck {
       return is_reference_lost();
     }
     const bool is_success_legal = apply();
-    return !has_seen_absorbed_file_ &&
+    return !has_seen_coalesced_file_ &&
            (operation_.error == 0 ? is_success_legal && !has_failed_ : has_failed_);
   }
 
@@ -27,12 +27,12 @@ class OperationCheck {
     return model_.store_.get({field, file, subkey});
   }
   void set(Field field, FileTag file, uint64_t value) { model_.store_.set({field, file}, value); }
-  bool is_absorbed(FileTag file) const {
-    return model_.store_.get({Field::kIsAbsorbed, file}) != 0;
+  bool is_coalesced(FileTag file) const {
+    return model_.store_.get({Field::kIsCoalesced, file}) != 0;
   }
   FileTag get_entry() {
     const FileTag file = get(Field::kEntry, operation_.directory, operation_.name);
-    has_seen_absorbed_file_ |= is_absorbed(file);
+    has_seen_coalesced_file_ |= is_coalesced(file);
     return file;
   }
   void set_entry(FileTag directory, NameIndex name, FileTag file) {
@@ -214,20 +214,20 @@ class OperationCheck {
                   : file == kNoFile;
   }
 
-  // An absorbed rename has the effect of any other, and the next use of its target name is a rename
-  // that replaces it. That one reports the file which the name had before all that it absorbed. An
-  // interrupted rename may have been absorbed too.
+  // A coalesced rename has the effect of any other, and the next use of its target name is a
+  // rename that replaces it. That one reports the file which the name had before all that it
+  // coalesced. An interrupted rename may have been coalesced too.
   bool check_rename_result(FileTag source, FileTag target) {
     const RenameResult& actual = operation_.renamed;
     const bool is_replacing = operation_.rename_mode == RenameMode::kReplace;
-    const bool may_be_absorbed = is_replacing && (!operation_.return_time || actual.is_absorbed);
+    const bool may_be_coalesced = is_replacing && (!operation_.return_time || actual.is_coalesced);
     const auto is_reported = [&](FileTag file) {
-      return !is_absorbed(file) && is_reported_as_target(file);
+      return !is_coalesced(file) && is_reported_as_target(file);
     };
-    bool is_target_legal = actual.is_absorbed ? is_replacing && !actual.target && target != kNoFile
-                                              : is_reported(target);
-    // The chain is erased, so that all orders of the absorbed renames lead to one state.
-    for (FileTag file = target; is_replacing && !may_be_absorbed;) {
+    bool is_target_legal = actual.is_coalesced ? is_replacing && !actual.target && target != kNoFile
+                                               : is_reported(target);
+    // The chain is erased, so that all orders of the coalesced renames lead to one state.
+    for (FileTag file = target; is_replacing && !may_be_coalesced;) {
       const uint64_t replaced = model_.store_.get({Field::kReplacedFile, file});
       if (replaced == 0) {
         break;
@@ -236,9 +236,9 @@ class OperationCheck {
       file = replaced - 1;
       is_target_legal |= is_reported(file);
     }
-    set(Field::kReplacedFile, source, may_be_absorbed ? target + 1 : 0);
-    if (actual.is_absorbed) {
-      set(Field::kIsAbsorbed, source, 1);
+    set(Field::kReplacedFile, source, may_be_coalesced ? target + 1 : 0);
+    if (actual.is_coalesced) {
+      set(Field::kIsCoalesced, source, 1);
     }
     return !operation_.return_time ||
            (is_target_legal && model_.inodes_.may_have_number(source, actual.source.number));
@@ -256,8 +256,8 @@ class OperationCheck {
     }
     const FileTag target = get(Field::kEntry, target_directory, operation_.target_name);
     const bool is_exchange = operation_.rename_mode == RenameMode::kExchange;
-    has_seen_absorbed_file_ |=
-        operation_.rename_mode != RenameMode::kReplace && is_absorbed(target);
+    has_seen_coalesced_file_ |=
+        operation_.rename_mode != RenameMode::kReplace && is_coalesced(target);
     const bool changes_parent = operation_.directory != target_directory;
     fails_with(ENOENT, [&] { return is_exchange && target == kNoFile; });
     fails_with(EEXIST, [&] {
@@ -383,7 +383,7 @@ class OperationCheck {
   ReferenceModel& model_;
   const Operation& operation_;
   bool has_failed_ = false;
-  bool has_seen_absorbed_file_ = false;
+  bool has_seen_coalesced_file_ = false;
 };
 
 ReferenceModel::ReferenceModel(const FaultLog& faults, const InodeTable& inodes)

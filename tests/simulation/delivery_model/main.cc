@@ -92,7 +92,7 @@ int run_program(int argc, char** argv) {
   app.add_option("--idle", idle_seconds, "Then pause for this many seconds, and run again");
   app.add_option("--list-after", listing_second, "List tmp/ after this many seconds of --idle");
   app.add_flag("--preload", options.uses_rename_ioctl, "Rename outside the serial section");
-  app.add_flag("--no-absorption", options.optimizations.disables_rename_absorption,
+  app.add_flag("--no-coalescing", options.optimizations.disables_rename_coalescing,
                "Make every rename take its turn at the target's bucket");
   app.add_flag("--no-deferred-return", options.optimizations.disables_deferred_return,
                "Return each bucket at once, in packets of its own");

@@ -123,7 +123,7 @@ Task<> run_race_step(ClientSession& session) {
   }
 }
 
-// Enough renames onto one name that some are absorbed, and everything that could reveal it. A file
+// Enough renames onto one name that some are coalesced, and everything that could reveal it. A file
 // that gets another name is looked up at once, so that the checker soon refutes a wrong order.
 Task<> run_overwrite_step(ClientSession& session) {
   RecordingClient& client = session.client;

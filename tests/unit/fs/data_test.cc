@@ -173,19 +173,19 @@ Task<> race_refill_with_claims(Session& session, Duration delay) {
   const auto refill = [&]() -> Task<> {
     EXPECT_TRUE(co_await reserve_units(session, {}, ChunkKind::kData, 1));
   };
-  Ledger& ledger = *session.ledger;
+  SlotAllocator& slot_allocator = *session.slot_allocator;
   std::vector<Claim> claims;
-  ledger.claim_units(ChunkKind::kData, UINT32_MAX, claims);
+  slot_allocator.claim_units(ChunkKind::kData, UINT32_MAX, claims);
   TaskScope scope;
   scope.spawn(refill());
   co_await sleep_for(delay);
-  while (ledger.has_reservation_capacity(1) &&
-         ledger.get_available_unit_count(ChunkKind::kInodes) > 0) {
-    ledger.claim_units(ChunkKind::kInodes, 1, claims);
+  while (slot_allocator.has_reservation_capacity(1) &&
+         slot_allocator.get_available_unit_count(ChunkKind::kInodes) > 0) {
+    slot_allocator.claim_units(ChunkKind::kInodes, 1, claims);
   }
-  EXPECT_FALSE(ledger.has_reservation_capacity(1));
+  EXPECT_FALSE(slot_allocator.has_reservation_capacity(1));
   co_await scope.join();
-  ledger.release_claims(claims);
+  slot_allocator.release_claims(claims);
 }
 
 TEST_F(DataTest, RefillDoesNotOverflowTheReservationPage) {

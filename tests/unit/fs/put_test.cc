@@ -97,20 +97,20 @@ TEST_F(PutTest, FailedPutKeepsTheOldFileAndFreesTheStagedOne) {
   expect_only_inodes(1);
 }
 
-TEST_F(PutTest, RacingPutsAreAbsorbedUnlessTheyAreExclusive) {
+TEST_F(PutTest, RacingPutsAreCoalescedUnlessTheyAreExclusive) {
   constexpr int kRoundCount = 40;
   uint32_t finished_count = 0;
-  uint32_t absorbed_count = 0;
+  uint32_t coalesced_count = 0;
   const auto put_files = [&](uint32_t node) -> Task<> {
     const PutRequest replacing{root, "name", 0644};
     const PutRequest exclusive{root, "name", 0644, /*may_replace=*/false};
     for (int round = 0; round < kRoundCount; ++round) {
       const std::string content = fmt::format("{}.{}", node, round);
-      absorbed_count += (co_await get_node(node).put(caller, replacing, as_byte_span(content)))
-                                .value()
-                                .is_absorbed
-                            ? 1
-                            : 0;
+      coalesced_count += (co_await get_node(node).put(caller, replacing, as_byte_span(content)))
+                                 .value()
+                                 .is_coalesced
+                             ? 1
+                             : 0;
       if (node == 0) {
         EXPECT_EQ(get_error(co_await get_node(node).put(caller, exclusive, {})), EEXIST);
       }
@@ -121,7 +121,7 @@ TEST_F(PutTest, RacingPutsAreAbsorbedUnlessTheyAreExclusive) {
     cluster.spawn_client(node, put_files(node));
   }
   ASSERT_TRUE(simulator.run_until([&] { return finished_count == 6; }));
-  EXPECT_GT(absorbed_count, 0);
+  EXPECT_GT(coalesced_count, 0);
   EXPECT_THAT(read_path(1, root, "name"), testing::EndsWith(fmt::format(".{}", kRoundCount - 1)));
   expect_only_inodes(1);
 }

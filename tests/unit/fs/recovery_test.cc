@@ -106,7 +106,7 @@ TEST_F(RecoveryTest, OrphanOfDeadNodeIsFreed) {
 }
 
 // The returning node may reuse the freed inode at once, so no write to it may be pending.
-TEST_F(RecoveryTest, AdopterWritesFreedInodesHomeBeforeItReturnsTheLedger) {
+TEST_F(RecoveryTest, AdopterWritesFreedInodesHomeBeforeItReturnsTheSlotAllocator) {
   expect_faults();
   const InodeId freed_file = create_file(1, root, "freed");
   create_file(1, root, "kept");
@@ -146,7 +146,7 @@ TEST_F(RecoveryTest, CorruptInodeFailsOnlyItsFile) {
   disk.write_immediately(address, original);
 }
 
-TEST_F(RecoveryTest, DamagedLedgerPageCostsOnlyItsSpace) {
+TEST_F(RecoveryTest, DamagedSlotAllocatorPageCostsOnlyItsSpace) {
   const Superblock& superblock = cluster.get_superblock();
   SimulatedDisk& disk = cluster.get_disk();
   for (const uint64_t address :

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The volume is full. Node 1 has `orphan` open, which is in the ledger of node 2.
+// The volume is full. Node 1 has `orphan` open, which is in the slot allocator of node 2.
 class ShortageTest : public FaultInjectionTest {
  protected:
   explicit ShortageTest(uint32_t lock_server_count = 2)
@@ -56,7 +56,7 @@ TEST_F(ShortageTest, KeepsTheOpenFileOfARejoiningNode) {
   expect_orphan_survives_shortage();
 }
 
-TEST_F(ShortageTest, KeepsAnOpenFileInAnAdoptedLedger) {
+TEST_F(ShortageTest, KeepsAnOpenFileInAnAdoptedSlotAllocator) {
   cluster.request_unmount(2);
   ASSERT_TRUE(simulator.run_until([&] { return !cluster.find_process({Role::kNode, 2}); }));
   isolate_holder_for(8s);

@@ -111,7 +111,7 @@ class RandomSchedule {
     } else if (random_.draw_chance(0.1)) {
       cluster_.nodes[slot]->client->prefetch(resource, draw_mode());
     } else if (random_.draw_chance(0.2)) {
-      co_await check_absorption(slot, resource);
+      co_await check_coalescing(slot, resource);
     } else {
       co_await use_locks(slot, resource);
     }
@@ -136,9 +136,9 @@ class RandomSchedule {
     expect_true(version >= earlier_version, "stale snapshot", resource);
   }
 
-  // An absorbed call needs an overwrite of its key that was made during the call and is on the
+  // A coalesced call needs an overwrite of its key that was made during the call and is on the
   // disk.
-  Task<> check_absorption(uint32_t slot, ResourceId resource) {
+  Task<> check_coalescing(uint32_t slot, ResourceId resource) {
     TestNode& node = *cluster_.nodes[slot];
     const std::string key = random_.draw_chance(0.8) ? "a" : "b";
     const uint64_t earlier_version = latest_versions_[resource];
@@ -152,7 +152,7 @@ class RandomSchedule {
     } else {
       const auto overwrite = versions.upper_bound(earlier_version);
       expect_true(overwrite != versions.end() && *overwrite <= cluster_.disk[resource],
-                  "absorbed without an overwrite", resource);
+                  "coalesced without an overwrite", resource);
     }
   }
 
@@ -337,7 +337,7 @@ TEST(PlantedLockBugTest, IsDetectedByRandomSchedules) {
   for (const PlantedBug bug :
        {PlantedBug::kRegrantBeforeReplay, PlantedBug::kKeepPageAfterRevocation,
         PlantedBug::kReleaseBeforeWriteHome, PlantedBug::kGrantBeforeAllReports,
-        PlantedBug::kAbsorbLaterRequest}) {
+        PlantedBug::kCoalesceLaterRequest}) {
     planted_bug = bug;
     bool is_detected = false;
     for (uint64_t seed = 1; seed <= 200 && !is_detected; ++seed) {

@@ -171,7 +171,7 @@ TEST(ClientWireTest, InvalidFrameClosesTheConnectionAndGrantsNothing) {
       make_frame(kGrant, LockMessage{kResource, epoch, kExclusive}),
       make_frame(kGrant, LockMessage{kResource + kShardGroupSize, epoch, kShared}),
       make_frame(kRequest, LockMessage{kResource, epoch, kShared}),
-      make_frame(kAbsorption, LockMessage{kResource, epoch}),
+      make_frame(kCoalescing, LockMessage{kResource, epoch}),
   };
   for (const RawFrame& frame : frames) {
     mock_server.run(send_frame_until_closed(*listener, frame));

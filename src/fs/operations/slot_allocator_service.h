@@ -1,19 +1,19 @@
 #pragma once
 
-// The background work that turns a ledger's orphans and free queue back into free space. A node
-// runs it for its own ledger, and for those of absent nodes.
+// The background work that turns a slot allocator's orphans and free queue back into free space. A
+// node runs it for its own slot allocator, and for those of absent nodes.
 
 #include <list>
 
 #include "format/inode_pages.h"
 #include "fs/operations/context.h"
-#include "fs/operations/ledger_loader.h"
+#include "fs/operations/slot_allocator_loader.h"
 
 namespace tandemfs {
 
-class LedgerService {
+class SlotAllocatorService {
  public:
-  LedgerService(OperationContext& session, Ledger& ledger);
+  SlotAllocatorService(OperationContext& session, SlotAllocator& slot_allocator);
 
   // Finishes the truncations, frees the orphans that no node references, and returns their space
   // and the reservation to the bitmaps. It waits only briefly for references.
@@ -75,7 +75,7 @@ class LedgerService {
   Task<> wait_for_orphans();
 
   OperationContext& session_;
-  Ledger& ledger_;
+  SlotAllocator& slot_allocator_;
   std::map<uint64_t, Collection> collections_;  // By id.
   uint64_t last_collection_id_ = 0;
   // The calls of release_all_space and release_space_for_shortage in progress.

@@ -1,8 +1,8 @@
-#include "fs/operations/ledger_adopter.h"
+#include "fs/operations/slot_allocator_adopter.h"
 
 #include "base/counter.h"
 #include "fs/operations/context.h"
-#include "fs/operations/ledger_loader.h"
+#include "fs/operations/slot_allocator_loader.h"
 #include "fs/transaction/transaction.h"
 
 namespace tandemfs {
@@ -17,41 +17,41 @@ Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
 
 }  // namespace
 
-LedgerAdopter::LedgerAdopter(OperationContext& session) : session_(session) {
+SlotAllocatorAdopter::SlotAllocatorAdopter(OperationContext& session) : session_(session) {
   scope_.spawn(watch_views());
 }
 
-bool LedgerAdopter::is_absent(uint32_t slot) const {
+bool SlotAllocatorAdopter::is_absent(uint32_t slot) const {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   return view.nodes[slot].state == NodeState::kAbsent;
 }
 
-Task<> LedgerAdopter::watch_views() {
+Task<> SlotAllocatorAdopter::watch_views() {
   ViewTracker& views = session_.node.membership->get_view_tracker();
   for (;;) {
-    // Nodes that start together are admitted within this time, and keep their own ledgers.
+    // Nodes that start together are admitted within this time, and keep their own slot allocators.
     co_await sleep_for(session_.node.options.cluster.lease / 2);
     const uint32_t epoch = views.get_view().epoch;
     uint32_t lowest_slot = 0;
     while (lowest_slot < session_.node.options.node_id && is_absent(lowest_slot)) {
       ++lowest_slot;
     }
-    has_unreadable_ledger_ = false;
+    has_unreadable_slot_allocator_ = false;
     if (lowest_slot == session_.node.options.node_id &&
         views.get_view().is_reclaim_paused != kGracePeriod) {
       co_await release_absent_space(/*is_shortage=*/false);
     }
-    if (views.get_view().epoch == epoch && !has_unreadable_ledger_) {
+    if (views.get_view().epoch == epoch && !has_unreadable_slot_allocator_) {
       co_await views.wait_for_change();
     }
   }
 }
 
-Task<bool> LedgerAdopter::release_absent_space(bool is_shortage) {
+Task<bool> SlotAllocatorAdopter::release_absent_space(bool is_shortage) {
   const uint64_t initial_interrupted_count = interrupted_adoption_count_;
   for (uint32_t slot = 0; slot < session_.superblock.slot_count; ++slot) {
     if (is_absent(slot) && adoptions_.try_emplace(slot).second) {
-      scope_.spawn(adopt_ledger(slot));
+      scope_.spawn(adopt_slot_allocator(slot));
     }
   }
   for (auto& [slot, adoption] : adoptions_) {
@@ -69,24 +69,25 @@ Task<bool> LedgerAdopter::release_absent_space(bool is_shortage) {
           adoptions_, [](const auto& entry) { return entry.second.is_complete; });
 }
 
-Task<> LedgerAdopter::adopt_ledger(uint32_t slot) {
+Task<> SlotAllocatorAdopter::adopt_slot_allocator(uint32_t slot) {
   // The wait lasts indefinitely if the slot's node joins first.
   const auto guard = co_await run_with_timeout(
-      session_.locks->acquire(Ledger::get_resource(session_.superblock, slot),
+      session_.locks->acquire(SlotAllocator::get_resource(session_.superblock, slot),
                               LockMode::kExclusive),
       2 * session_.node.options.cluster.lease);
   if (guard) {
     guard->return_when_idle();
-    const auto ledger = co_await load_ledger(session_, slot);
-    has_unreadable_ledger_ |= !ledger && !is_corruption(ledger.error());
-    if (ledger && !(*ledger)->empty()) {
+    const auto slot_allocator = co_await load_slot_allocator(session_, slot);
+    has_unreadable_slot_allocator_ |= !slot_allocator && !is_corruption(slot_allocator.error());
+    if (slot_allocator && !(*slot_allocator)->empty()) {
       TaskScope work;
       TaskScope watcher;
       watcher.spawn(close_when_contended(*guard, work));
-      if (!co_await work.run(drain_ledger(slot, **ledger))) {
+      if (!co_await work.run(drain_slot_allocator(slot, **slot_allocator))) {
         ++interrupted_adoption_count_;
       }
-      // The ledger's next holder drains its free queue, and waits only for its own home writes.
+      // The slot allocator's next holder drains its free queue, and waits only for its own home
+      // writes.
       co_await session_.journal->write_all_home();
     }
   }
@@ -94,9 +95,9 @@ Task<> LedgerAdopter::adopt_ledger(uint32_t slot) {
   adoption_changed_.notify_all();
 }
 
-Task<> LedgerAdopter::drain_ledger(uint32_t slot, Ledger& ledger) {
+Task<> SlotAllocatorAdopter::drain_slot_allocator(uint32_t slot, SlotAllocator& slot_allocator) {
   adoption_count.add();
-  LedgerService service(session_, ledger);
+  SlotAllocatorService service(session_, slot_allocator);
   Adoption& adoption = adoptions_.at(slot);
   const auto serve_request = [&]() -> Task<> {
     while (!std::exchange(adoption.is_release_requested, false)) {

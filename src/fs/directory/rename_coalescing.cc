@@ -1,4 +1,4 @@
-#include "fs/directory/rename_absorption.h"
+#include "fs/directory/rename_coalescing.h"
 
 #include <fmt/format.h>
 
@@ -19,7 +19,7 @@ std::string encode_key(InodeId directory, HashedName name) {
 
 // After the kernel's lookup of the target, the node often has the bucket shared. It then knows the
 // inode that it will replace, and can request both upgrades at once. After a wait for the bucket,
-// the rename is more likely to be absorbed.
+// the rename is more likely to be coalesced.
 void prefetch_replaced_file(LockClient& locks, ResourceId bucket, HashedName name) {
   const LockGuard guard = locks.try_acquire(bucket, LockMode::kShared);
   if (!guard || !guard.get_cache().value || guard.has_contention_flag()) {

@@ -1,4 +1,4 @@
-#include "fs/operations/ledger_loader.h"
+#include "fs/operations/slot_allocator_loader.h"
 
 #include <spdlog/spdlog.h>
 
@@ -12,10 +12,10 @@
 namespace tandemfs {
 namespace {
 
-Counter corrupt_ledger_count("fs.corrupt_ledgers");
+Counter corrupt_slot_allocator_count("fs.corrupt_slot_allocators");
 
-// The version of a corrupt page is unknown, and the journal of a node that has adopted the ledger
-// may still hold it. Its replacement must have a higher one.
+// The version of a corrupt page is unknown, and the journal of a node that has adopted the slot
+// allocator may still hold it. Its replacement must have a higher one.
 constexpr uint64_t kLostVersionMargin = uint64_t{1} << 32;
 
 template <typename PageT>
@@ -76,9 +76,10 @@ Task<Result<OrphanTable>> load_orphan_table(OperationContext& session, uint32_t 
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Ledger>>> load_ledger(OperationContext& session, uint32_t slot) {
+Task<Result<std::unique_ptr<SlotAllocator>>> load_slot_allocator(OperationContext& session,
+                                                                 uint32_t slot) {
   const Superblock& superblock = session.superblock;
-  co_await session.journal->write_home(Ledger::get_resource(superblock, slot));
+  co_await session.journal->write_home(SlotAllocator::get_resource(superblock, slot));
 
   const uint64_t address = superblock.get_reservation_address(slot);
   const Bytes pages = CO_TRY(co_await read_blocks(session, address, 2 * kBlockBytes));
@@ -97,11 +98,11 @@ Task<Result<std::unique_ptr<Ledger>>> load_ledger(OperationContext& session, uin
                                : !free_queue ? free_queue.error()
                                              : orphans.error());
     }
-    corrupt_ledger_count.add();
+    corrupt_slot_allocator_count.add();
     spdlog::error("the space that the corrupt page lists stays unusable until a repair");
     session.highest_version += kLostVersionMargin;
   }
-  co_return std::make_unique<Ledger>(
+  co_return std::make_unique<SlotAllocator>(
       superblock, slot, reservation.value_or(ReservationPage()),
       free_queue.value_or(FreeQueuePage()),
       std::move(orphans).value_or(OrphanTable(superblock, slot, {}, {})));

@@ -1,4 +1,4 @@
-#include "fs/reservation/ledger.h"
+#include "fs/reservation/slot_allocator.h"
 
 #include <algorithm>
 #include <numeric>
@@ -6,8 +6,8 @@
 namespace tandemfs {
 namespace {
 
-// The shares of the reservation page. The remainder absorbs the runs that claims divide.
-constexpr PerKind<size_t> kMaxRunCounts = {{48, Ledger::kMaxPageRunCount, 128}};
+// The shares of the reservation page. The remainder holds the runs that claims divide.
+constexpr PerKind<size_t> kMaxRunCounts = {{48, SlotAllocator::kMaxPageRunCount, 128}};
 
 // The blocks that an atomic write can touch. They fit in the share even as one run each.
 constexpr uint64_t kAtomicWriteUnitCount = kMaxAtomicWriteBytes / kBlockBytes + 1;
@@ -54,8 +54,9 @@ uint64_t count_claimed_units(const ClaimRequest& request) {
 
 }  // namespace
 
-Ledger::Ledger(const Superblock& superblock, uint32_t slot, const ReservationPage& reservation,
-               const FreeQueuePage& free_queue, OrphanTable orphan_table)
+SlotAllocator::SlotAllocator(const Superblock& superblock, uint32_t slot,
+                             const ReservationPage& reservation, const FreeQueuePage& free_queue,
+                             OrphanTable orphan_table)
     : orphans(std::move(orphan_table)), superblock_(superblock), slot_(slot) {
   for (const Run& run : reservation.items) {
     insert_run(available_[run.kind], run);
@@ -65,12 +66,12 @@ Ledger::Ledger(const Superblock& superblock, uint32_t slot, const ReservationPag
   }
 }
 
-uint64_t Ledger::get_available_unit_count(ChunkKind kind) const {
+uint64_t SlotAllocator::get_available_unit_count(ChunkKind kind) const {
   return std::accumulate(available_[kind].begin(), available_[kind].end(), uint64_t{0},
                          [](uint64_t sum, const Run& run) { return sum + run.unit_count; });
 }
 
-size_t Ledger::count_reservation_runs() const {
+size_t SlotAllocator::count_reservation_runs() const {
   size_t run_count = claimed_.size();
   for (const auto& runs : available_.values) {
     run_count += runs.size();
@@ -78,7 +79,7 @@ size_t Ledger::count_reservation_runs() const {
   return run_count;
 }
 
-size_t Ledger::get_run_capacity(ChunkKind kind) const {
+size_t SlotAllocator::get_run_capacity(ChunkKind kind) const {
   size_t run_count = available_[kind].size() + std::ranges::count(claimed_, kind, &Run::kind);
   // Only data can be claimed short. A transaction must not wait for its own claims of metadata.
   if (kind != ChunkKind::kData && !claim_requests.empty() && claim_requests.front().kind == kind) {
@@ -89,7 +90,7 @@ size_t Ledger::get_run_capacity(ChunkKind kind) const {
                   ReservationPage::kCapacity - count_reservation_runs());
 }
 
-void Ledger::claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>& claims) {
+void SlotAllocator::claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>& claims) {
   std::vector<Run>& runs = available_[kind];
   while (unit_count > 0 && !runs.empty()) {
     Run run = runs.front();
@@ -106,7 +107,7 @@ void Ledger::claim_units(ChunkKind kind, uint64_t unit_count, std::vector<Claim>
   reservation_changed.notify_all();
 }
 
-void Ledger::release_claims(std::vector<Claim>& claims) {
+void SlotAllocator::release_claims(std::vector<Claim>& claims) {
   for (Claim& claim : claims) {
     erase_run(claimed_, claim.run);
     split_run(claim.run, claim.used_unit_count);
@@ -120,7 +121,7 @@ void Ledger::release_claims(std::vector<Claim>& claims) {
   claims.clear();
 }
 
-bool Ledger::can_serve_request(const ClaimRequest& request) const {
+bool SlotAllocator::can_serve_request(const ClaimRequest& request) const {
   const uint64_t available_count = get_available_unit_count(request.kind);
   if (request.kind != ChunkKind::kData) {
     return available_count > 0;
@@ -129,7 +130,7 @@ bool Ledger::can_serve_request(const ClaimRequest& request) const {
          available_count + count_claimed_units(request) >= kAtomicWriteUnitCount;
 }
 
-void Ledger::release_claims_of_later_requests() {
+void SlotAllocator::release_claims_of_later_requests() {
   for (ClaimRequest& request : claim_requests) {
     if (&request == &claim_requests.front()) {
       continue;
@@ -139,18 +140,18 @@ void Ledger::release_claims_of_later_requests() {
   }
 }
 
-bool Ledger::has_free_queue_capacity(size_t run_count) const {
+bool SlotAllocator::has_free_queue_capacity(size_t run_count) const {
   return get_queued_run_count() + run_count <= FreeQueuePage::kCapacity;
 }
 
-std::vector<Run> Ledger::begin_drain() {
+std::vector<Run> SlotAllocator::begin_drain() {
   draining_.insert(draining_.end(), queued_.begin(), queued_.end());
   queued_.clear();
   std::ranges::sort(draining_, {}, &Run::address);
   return draining_;
 }
 
-Bytes Ledger::encode_reservation(Bytes image) const {
+Bytes SlotAllocator::encode_reservation(Bytes image) const {
   CHECK(has_reservation_capacity(0));
   append_struct(image, PageHeader{.type = ReservationPage::kType});
   append_struct(image, ReservationPage::Fields{orphans.get_slot_page_count()});
@@ -162,25 +163,25 @@ Bytes Ledger::encode_reservation(Bytes image) const {
   return image;
 }
 
-Bytes Ledger::encode_free_queue() const {
+Bytes SlotAllocator::encode_free_queue() const {
   FreeQueuePage page{{}, queued_};
   page.items.insert(page.items.end(), draining_.begin(), draining_.end());
   return page.encode();
 }
 
-std::optional<size_t> Ledger::find_staged_orphan(InodeId id) const {
+std::optional<size_t> SlotAllocator::find_staged_orphan(InodeId id) const {
   const auto found = staged_orphans_.find(id);
   return found != staged_orphans_.end() ? std::optional(found->second) : std::nullopt;
 }
 
-void Ledger::abandon_staged_orphan(InodeId id) {
+void SlotAllocator::abandon_staged_orphan(InodeId id) {
   if (const auto staged = staged_orphans_.extract(id)) {
     on_orphan_added(staged.mapped(), {get_inode_address(id), id.generation});
   }
 }
 
-void Ledger::apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
-                           const PageWriter& write_page, Bytes image_buffer) {
+void SlotAllocator::apply_changes(std::vector<Claim>& claims, const SlotAllocatorChanges& changes,
+                                  const PageWriter& write_page, Bytes image_buffer) {
   const size_t orphan_page_count = orphans.get_slot_page_count();
   if (changes.added_overflow_address) {
     orphans.add_overflow_page(*changes.added_overflow_address, write_page);

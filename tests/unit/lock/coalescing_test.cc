@@ -17,7 +17,7 @@ class Overwrite {
 
   bool is_waiting() const { return !guard_; }
   bool is_granted() const { return guard_ && *guard_; }
-  bool is_absorbed() const { return guard_ && !*guard_; }
+  bool is_coalesced() const { return guard_ && !*guard_; }
 
   // Changes the value, and releases the guard.
   void commit_change(bool is_overwrite = true) {
@@ -45,12 +45,12 @@ class Overwrite {
   TaskScope scope_;
 };
 
-class AbsorptionTest : public LockFixture {
+class CoalescingTest : public LockFixture {
  protected:
   TestCluster cluster_{{.node_count = 5}};
 };
 
-TEST_F(AbsorptionTest, OnlyAGrantAfterTheRequestAbsorbsIt) {
+TEST_F(CoalescingTest, OnlyAGrantAfterTheRequestCoalescesIt) {
   Overwrite first(cluster_, 0, "a");
   Overwrite second(cluster_, 1, "a");
   const Overwrite third(cluster_, 2, "a");
@@ -58,13 +58,13 @@ TEST_F(AbsorptionTest, OnlyAGrantAfterTheRequestAbsorbsIt) {
   EXPECT_TRUE(third.is_waiting());
   Overwrite late(cluster_, 3, "a");
   second.commit_change();
-  EXPECT_TRUE(third.is_absorbed());
+  EXPECT_TRUE(third.is_coalesced());
   EXPECT_EQ(cluster_.get_mode(2, kResource), kNone);
   late.commit_change();
   EXPECT_EQ(cluster_.get_counts().waiter_count, 0);
 }
 
-TEST_F(AbsorptionTest, NeedsAnOverwriteOfTheSameKey) {
+TEST_F(CoalescingTest, NeedsAnOverwriteOfTheSameKey) {
   Overwrite first(cluster_, 0, "a");
   Overwrite other_change(cluster_, 1, "a");
   Overwrite other_key(cluster_, 2, "b");
@@ -75,7 +75,7 @@ TEST_F(AbsorptionTest, NeedsAnOverwriteOfTheSameKey) {
   last.commit_change();
 }
 
-TEST_F(AbsorptionTest, WaitsUntilTheOverwriteIsWrittenBack) {
+TEST_F(CoalescingTest, WaitsUntilTheOverwriteIsWrittenBack) {
   Overwrite first(cluster_, 0, "a");
   Overwrite second(cluster_, 1, "a");
   const Overwrite third(cluster_, 2, "a");
@@ -84,21 +84,21 @@ TEST_F(AbsorptionTest, WaitsUntilTheOverwriteIsWrittenBack) {
   second.commit_change();
   EXPECT_TRUE(third.is_waiting());
   cluster_.simulator.run_for(200ms);
-  EXPECT_TRUE(third.is_absorbed());
+  EXPECT_TRUE(third.is_coalesced());
 }
 
-TEST_F(AbsorptionTest, LocalCallerThatArrivesAfterTheRequestIsNotAbsorbedWithIt) {
+TEST_F(CoalescingTest, LocalCallerThatArrivesAfterTheRequestIsNotCoalescedWithIt) {
   Overwrite first(cluster_, 0, "a");
   Overwrite second(cluster_, 1, "a");
   const Overwrite early(cluster_, 2, "a");
   first.commit_change();
   Overwrite late(cluster_, 2, "a");
   second.commit_change();
-  EXPECT_TRUE(early.is_absorbed());
+  EXPECT_TRUE(early.is_coalesced());
   late.commit_change();
 }
 
-TEST_F(AbsorptionTest, OverwriteOfANodeThatFailsAbsorbsNothing) {
+TEST_F(CoalescingTest, OverwriteOfANodeThatFailsCoalescesNothing) {
   Overwrite first(cluster_, 0, "a");
   auto second = std::make_unique<Overwrite>(cluster_, 1, "a");
   Overwrite third(cluster_, 2, "a");

@@ -1,4 +1,4 @@
-#include "fs/operations/ledger_service.h"
+#include "fs/operations/slot_allocator_service.h"
 
 #include <boost/scope_exit.hpp>
 #include <ranges>
@@ -28,7 +28,7 @@ constexpr size_t kDrainRunCount = FreeQueuePage::kCapacity * 2 / 3;
 // The files that a consumer removes lie in the regions of all producers. Freeing many in address
 // order makes each drain touch few regions. A sweep starts when any of these limits is reached.
 constexpr size_t kSweepOrphanCount = 2048;
-constexpr Duration kSweepQuietTime = milliseconds(200);
+constexpr Duration kSweepIdleTime = milliseconds(200);
 constexpr Duration kMaxSweepDelay = std::chrono::seconds(3);
 constexpr size_t kOrphansPerSweepStep = 32;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
@@ -37,7 +37,7 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
 constexpr Duration kDereferenceTimeout = milliseconds(100);
 // Long enough for another node's kernel to forget an inode on request.
 constexpr Duration kOrphanProgressTimeout = milliseconds(150);
-// Keeps the broadcasts of all ledgers below a shard's limit.
+// Keeps the broadcasts of all slot allocators below a shard's limit.
 constexpr size_t kMaxConcurrentQueryCount = 128;
 // Bounds the memory that an overdue node can occupy on each other node. The earliest orphans stay.
 constexpr size_t kMaxRetainedOrphanCount = 32768;
@@ -90,36 +90,36 @@ void return_inode_locks(LockClient& locks, std::span<const Run> runs) {
 
 }  // namespace
 
-LedgerService::LedgerService(OperationContext& session, Ledger& ledger)
-    : session_(session), ledger_(ledger) {
-  ledger.on_orphan_added = [this](size_t page_index, Orphan orphan) {
+SlotAllocatorService::SlotAllocatorService(OperationContext& session, SlotAllocator& slot_allocator)
+    : session_(session), slot_allocator_(slot_allocator) {
+  slot_allocator.on_orphan_added = [this](size_t page_index, Orphan orphan) {
     collections_[++last_collection_id_].inode = get_inode_id(orphan);
     scope_.spawn(collect_orphan(last_collection_id_, page_index, orphan));
   };
-  for (size_t index = 0; index < ledger.orphans.get_pages().size(); ++index) {
-    for (const Orphan& orphan : ledger.orphans.get_pages()[index].items) {
-      ledger.on_orphan_added(index, orphan);
+  for (size_t index = 0; index < slot_allocator.orphans.get_pages().size(); ++index) {
+    for (const Orphan& orphan : slot_allocator.orphans.get_pages()[index].items) {
+      slot_allocator.on_orphan_added(index, orphan);
     }
   }
   scope_.spawn(advance_restored_epoch());
   scope_.spawn(sweep_orphans());
   scope_.spawn(drain_free_queue());
-  if (&ledger == session.ledger.get()) {
+  if (&slot_allocator == session.slot_allocator.get()) {
     scope_.spawn(grow_orphan_table());
   }
 }
 
-bool LedgerService::is_in_grace_period() const {
+bool SlotAllocatorService::is_in_grace_period() const {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   return view.is_reclaim_paused == kGracePeriod || restored_epoch_ != view.epoch;
 }
 
-bool LedgerService::is_reclaim_paused_for(uint8_t reason) const {
+bool SlotAllocatorService::is_reclaim_paused_for(uint8_t reason) const {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   return view.is_reclaim_paused == reason && !is_in_grace_period();
 }
 
-Task<> LedgerService::wait_for_absent_nodes(Collection& collection) {
+Task<> SlotAllocatorService::wait_for_absent_nodes(Collection& collection) {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   for (uint32_t epoch = 0; epoch != view.epoch;) {
     while (is_in_grace_period()) {
@@ -135,7 +135,7 @@ Task<> LedgerService::wait_for_absent_nodes(Collection& collection) {
   }
 }
 
-Task<> LedgerService::wait_for_connected_node(Collection& collection) {
+Task<> SlotAllocatorService::wait_for_connected_node(Collection& collection) {
   const InodeFields inode = co_await read_orphan(collection.inode);
   const ViewTracker& views = session_.node.membership->get_view_tracker();
   collection.is_pinned = inode.creation_admission_hash != views.get_admission_hash();
@@ -147,7 +147,7 @@ Task<> LedgerService::wait_for_connected_node(Collection& collection) {
   collection.is_pinned = false;
 }
 
-Task<> LedgerService::wait_for_overdue_node(InodeId id) {
+Task<> SlotAllocatorService::wait_for_overdue_node(InodeId id) {
   if (shortage_count_ > 0 || retained_count_ == kMaxRetainedOrphanCount) {
     co_return;
   }
@@ -161,7 +161,7 @@ Task<> LedgerService::wait_for_overdue_node(InodeId id) {
   --retained_count_;
 }
 
-Task<> LedgerService::report_retained_space(InodeId id) {
+Task<> SlotAllocatorService::report_retained_space(InodeId id) {
   RetainedSpace& space = session_.node.membership->get_local_retained_space();
   for (;;) {
     // A node that rejoins may restore a reference.
@@ -181,7 +181,7 @@ Task<> LedgerService::report_retained_space(InodeId id) {
   }
 }
 
-Task<InodeFields> LedgerService::read_orphan(InodeId id) {
+Task<InodeFields> SlotAllocatorService::read_orphan(InodeId id) {
   const auto reader = inode_readers_.emplace(inode_readers_.end());
   BOOST_SCOPE_EXIT_ALL(&) {
     inode_readers_.erase(reader);
@@ -198,10 +198,10 @@ Task<InodeFields> LedgerService::read_orphan(InodeId id) {
     const InodePage inode = TRY(transaction.read_page<InodePage>(resource, get_inode_address(id)));
     return InodeFields(inode);
   };
-  co_return (co_await run_transaction(session_, body, &ledger_)).value_or(InodeFields());
+  co_return (co_await run_transaction(session_, body, &slot_allocator_)).value_or(InodeFields());
 }
 
-Task<> LedgerService::advance_restored_epoch() {
+Task<> SlotAllocatorService::advance_restored_epoch() {
   ViewTracker& views = session_.node.membership->get_view_tracker();
   while (co_await needs_restored_epoch_.wait()) {
     while (views.get_view().is_reclaim_paused == kGracePeriod ||
@@ -217,23 +217,23 @@ Task<> LedgerService::advance_restored_epoch() {
 }
 
 template <typename T>
-Task<> LedgerService::wait_as_referenced(Task<T> wait) {
-  ++ledger_.orphans.referenced_count;
-  if (ledger_.orphans.needs_growth()) {
+Task<> SlotAllocatorService::wait_as_referenced(Task<T> wait) {
+  ++slot_allocator_.orphans.referenced_count;
+  if (slot_allocator_.orphans.needs_growth()) {
     growth_needed_.notify_all();
   }
   co_await std::move(wait);
-  --ledger_.orphans.referenced_count;
+  --slot_allocator_.orphans.referenced_count;
 }
 
-Task<> LedgerService::grow_orphan_table() {
+Task<> SlotAllocatorService::grow_orphan_table() {
   const auto body = [](Transaction& transaction) -> Status {
     const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kInodes));
-    transaction.ledger_changes.added_overflow_address = address;
+    transaction.slot_allocator_changes.added_overflow_address = address;
     return {};
   };
   for (;;) {
-    if (!ledger_.orphans.needs_growth()) {
+    if (!slot_allocator_.orphans.needs_growth()) {
       co_await growth_needed_.wait();
     } else if (co_await run_transaction(session_, body)) {
       overflow_page_count.add();
@@ -243,7 +243,7 @@ Task<> LedgerService::grow_orphan_table() {
   }
 }
 
-Task<> LedgerService::wait_until_unreferenced(Collection& collection) {
+Task<> SlotAllocatorService::wait_until_unreferenced(Collection& collection) {
   const InodeId id = collection.inode;
   const ResourceId resource = get_inode_resource(id);
   // With no link left, the inode can gain no reference, except from a node that rejoins.
@@ -264,7 +264,8 @@ Task<> LedgerService::wait_until_unreferenced(Collection& collection) {
   }
 }
 
-Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, Orphan orphan) {
+Task<> SlotAllocatorService::collect_orphan(uint64_t collection_id, size_t page_index,
+                                            Orphan orphan) {
   Collection& collection = collections_.at(collection_id);
   const InodeId id = collection.inode;
   if (orphan.is_truncation == 0) {
@@ -274,7 +275,7 @@ Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, 
   const auto body = [&](Transaction& transaction) -> Result<bool> {
     const bool is_freed = TRY(free_next_part(transaction, id));
     if (is_freed) {
-      transaction.ledger_changes.removed_orphan = {page_index, orphan};
+      transaction.slot_allocator_changes.removed_orphan = {page_index, orphan};
     }
     return is_freed;
   };
@@ -283,7 +284,7 @@ Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, 
     collection.state = Collection::State::kFreeing;
     ++freeing_count_;
     while (is_freed && !*is_freed) {
-      is_freed = co_await run_transaction(session_, body, &ledger_);
+      is_freed = co_await run_transaction(session_, body, &slot_allocator_);
     }
     --freeing_count_;
     collection.attempt_finished.notify_all();
@@ -300,14 +301,15 @@ Task<> LedgerService::collect_orphan(uint64_t collection_id, size_t page_index, 
   }
 }
 
-Task<> LedgerService::sweep_orphans() {
-  const size_t max_count = std::min(kSweepOrphanCount, ledger_.orphans.get_slot_capacity() / 4);
+Task<> SlotAllocatorService::sweep_orphans() {
+  const size_t max_count =
+      std::min(kSweepOrphanCount, slot_allocator_.orphans.get_slot_capacity() / 4);
   while (co_await has_unreferenced_orphans_.wait()) {
     const Instant deadline = get_time() + kMaxSweepDelay;
     for (size_t count = 0; count < unreferenced_orphans_.size() &&
                            unreferenced_orphans_.size() < max_count && get_time() < deadline;) {
       count = unreferenced_orphans_.size();
-      co_await is_urgent_.wait(get_time() + kSweepQuietTime);
+      co_await is_urgent_.wait(get_time() + kSweepIdleTime);
     }
     has_unreferenced_orphans_.reset();
     // Nodes sweep at about the same time. From the same start, they would queue for each region.
@@ -320,84 +322,84 @@ Task<> LedgerService::sweep_orphans() {
       next = std::next(next) == orphans.end() ? orphans.begin() : std::next(next);
       if (started_count % kOrphansPerSweepStep == 0) {
         co_await sleep_for(Duration::zero());
-        while (!ledger_.free_queue_waiters.empty()) {
-          co_await ledger_.free_queue_changed.wait();
+        while (!slot_allocator_.free_queue_waiters.empty()) {
+          co_await slot_allocator_.free_queue_changed.wait();
         }
       }
     }
   }
 }
 
-Task<> LedgerService::drain_free_queue() {
+Task<> SlotAllocatorService::drain_free_queue() {
   for (;;) {
-    while (ledger_.get_queued_run_count() == 0) {
-      co_await ledger_.free_queue_changed.wait();
+    while (slot_allocator_.get_queued_run_count() == 0) {
+      co_await slot_allocator_.free_queue_changed.wait();
     }
     const Instant deadline = get_time() + kDrainDelay;
-    while (ledger_.get_queued_run_count() < kDrainRunCount && drain_finished_.empty() &&
-           ledger_.free_queue_waiters.empty() &&
-           co_await ledger_.free_queue_changed.wait_until(deadline)) {
+    while (slot_allocator_.get_queued_run_count() < kDrainRunCount && drain_finished_.empty() &&
+           slot_allocator_.free_queue_waiters.empty() &&
+           co_await slot_allocator_.free_queue_changed.wait_until(deadline)) {
     }
     drain_count.add();
     ++started_drain_count_;
-    ledger_.unreturned_run_count = 0;
-    ledger_.unreturned_run_count = co_await return_queued_runs();
+    slot_allocator_.unreturned_run_count = 0;
+    slot_allocator_.unreturned_run_count = co_await return_queued_runs();
     ++finished_drain_count_;
     drain_finished_.notify_all();
-    if (ledger_.unreturned_run_count > 0) {
-      ledger_.free_queue_waiters.notify_all();
-      ledger_.free_queue_changed.notify_all();
+    if (slot_allocator_.unreturned_run_count > 0) {
+      slot_allocator_.free_queue_waiters.notify_all();
+      slot_allocator_.free_queue_changed.notify_all();
       co_await sleep_for(kRetryDelay);
     }
   }
 }
 
-Task<size_t> LedgerService::return_queued_runs() {
-  const std::vector<Run> runs = ledger_.begin_drain();
+Task<size_t> SlotAllocatorService::return_queued_runs() {
+  const std::vector<Run> runs = slot_allocator_.begin_drain();
   // No write to a freed unit may be pending when another node reserves it.
   co_await session_.journal->write_all_home();
   return_inode_locks(*session_.locks, runs);
-  if (co_await return_runs(session_, ledger_, runs)) {
+  if (co_await return_runs(session_, slot_allocator_, runs)) {
     co_return 0;
   }
   // One chunk fails the transaction of several.
   std::map<uint64_t, std::vector<Run>> runs_by_chunk;
-  for (const Run& run : ledger_.get_draining_runs()) {
+  for (const Run& run : slot_allocator_.get_draining_runs()) {
     runs_by_chunk[session_.superblock.get_chunk_index(run.address)].push_back(run);
   }
   for (const std::vector<Run>& chunk_runs : std::views::values(runs_by_chunk)) {
-    const Status status = co_await return_runs(session_, ledger_, chunk_runs);
+    const Status status = co_await return_runs(session_, slot_allocator_, chunk_runs);
     // Only a repair makes the chunk usable again, and that frees every unit with no owner.
     if (!status && is_corruption(status.error())) {
       const auto drop_runs = [&](Transaction& transaction) -> Status {
-        transaction.ledger_changes.returned = chunk_runs;
+        transaction.slot_allocator_changes.returned = chunk_runs;
         return {};
       };
-      std::ignore = co_await run_transaction(session_, drop_runs, &ledger_);
+      std::ignore = co_await run_transaction(session_, drop_runs, &slot_allocator_);
     }
   }
-  co_return ledger_.get_draining_runs().size();
+  co_return slot_allocator_.get_draining_runs().size();
 }
 
-Task<> LedgerService::wait_for_drain() {
+Task<> SlotAllocatorService::wait_for_drain() {
   const uint64_t drain_number = started_drain_count_ + 1;
-  while (ledger_.get_queued_run_count() > 0 && finished_drain_count_ < drain_number) {
-    ledger_.free_queue_changed.notify_all();
+  while (slot_allocator_.get_queued_run_count() > 0 && finished_drain_count_ < drain_number) {
+    slot_allocator_.free_queue_changed.notify_all();
     co_await drain_finished_.wait();
   }
 }
 
-Task<> LedgerService::release_reservation(ChunkKind kind) {
+Task<> SlotAllocatorService::release_reservation(ChunkKind kind) {
   const auto body = [&](Transaction& transaction) -> Status {
     transaction.free_available_units(kind);
     return {};
   };
-  while (!ledger_.get_available_runs(kind).empty() &&
-         co_await run_transaction(session_, body, &ledger_)) {
+  while (!slot_allocator_.get_available_runs(kind).empty() &&
+         co_await run_transaction(session_, body, &slot_allocator_)) {
   }
 }
 
-Task<bool> LedgerService::wait_for_collection(uint64_t collection_id) {
+Task<bool> SlotAllocatorService::wait_for_collection(uint64_t collection_id) {
   const ResourceId resource = get_inode_resource(collections_.at(collection_id).inode);
   const auto has_state = [&](Collection::State state) {
     const auto found = collections_.find(collection_id);
@@ -426,10 +428,10 @@ Task<bool> LedgerService::wait_for_collection(uint64_t collection_id) {
 }
 
 // Stops waiting for orphans that stay referenced, or that keep arriving.
-Task<> LedgerService::wait_for_orphans() {
-  for (size_t remaining_count = ledger_.get_orphan_count();
-       remaining_count > 0 && ledger_.get_orphan_count() > 0;) {
-    if (co_await ledger_.orphan_removed.wait_for(kOrphanProgressTimeout)) {
+Task<> SlotAllocatorService::wait_for_orphans() {
+  for (size_t remaining_count = slot_allocator_.get_orphan_count();
+       remaining_count > 0 && slot_allocator_.get_orphan_count() > 0;) {
+    if (co_await slot_allocator_.orphan_removed.wait_for(kOrphanProgressTimeout)) {
       --remaining_count;
     } else if (freeing_count_ == 0) {
       break;
@@ -437,26 +439,26 @@ Task<> LedgerService::wait_for_orphans() {
   }
 }
 
-void LedgerService::begin_release() {
+void SlotAllocatorService::begin_release() {
   ++release_count_;
   is_urgent_.set();
   release_started_.notify_all();
 }
 
-void LedgerService::end_release() {
+void SlotAllocatorService::end_release() {
   if (--release_count_ == 0) {
     is_urgent_.reset();
   }
 }
 
-Task<> LedgerService::release_all_space() {
+Task<> SlotAllocatorService::release_all_space() {
   begin_release();
   BOOST_SCOPE_EXIT_ALL(&) { end_release(); };
   co_await wait_for_orphans();
   co_await release_unused_space();
 }
 
-Task<bool> LedgerService::release_space_for_shortage() {
+Task<bool> SlotAllocatorService::release_space_for_shortage() {
   begin_release();
   ++shortage_count_;
   grace_period_changed_.notify_all();
@@ -486,7 +488,7 @@ Task<bool> LedgerService::release_space_for_shortage() {
   co_return is_complete;
 }
 
-Task<> LedgerService::release_unused_space() {
+Task<> SlotAllocatorService::release_unused_space() {
   for (const ChunkKind kind : kUnitKinds) {
     co_await release_reservation(kind);
   }
@@ -494,11 +496,12 @@ Task<> LedgerService::release_unused_space() {
   co_await session_.journal->write_all_home();
 }
 
-Task<> LedgerService::wait_until_empty() {
-  while (ledger_.get_orphan_count() > 0) {
-    co_await ledger_.orphan_removed.wait();
+Task<> SlotAllocatorService::wait_until_empty() {
+  while (slot_allocator_.get_orphan_count() > 0) {
+    co_await slot_allocator_.orphan_removed.wait();
   }
-  while (ledger_.orphans.has_overflow_pages() && ledger_.get_queued_run_count() > 0) {
+  while (slot_allocator_.orphans.has_overflow_pages() &&
+         slot_allocator_.get_queued_run_count() > 0) {
     co_await wait_for_drain();
   }
   co_await wait_for_drain();

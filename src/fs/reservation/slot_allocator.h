@@ -1,7 +1,8 @@
 #pragma once
 
 // A slot's reservation, free queue and orphan table, held in memory by the node that has the
-// slot's ledger lock. Transactions change it only at their commit, so they need no further lock.
+// slot's slot allocator lock. Transactions change it only at their commit, so they need no further
+// lock.
 //
 // A reserved unit is available, or claimed by a transaction in progress. The reservation page
 // lists both, so a crash returns the claims of unfinished transactions.
@@ -38,13 +39,13 @@ struct Claim {
   uint32_t used_unit_count = 0;  // From the start of the run.
 };
 
-// What one transaction does to the ledger, apart from using its claims.
-struct LedgerChanges {
+// What one transaction does to the slot allocator, apart from using its claims.
+struct SlotAllocatorChanges {
   std::vector<Run> reserved;  // Taken from the bitmaps.
   std::vector<Run> freed;
   std::vector<Run> returned;  // Runs of begin_drain that the bitmaps have taken back.
   std::optional<Orphan> added_orphan;
-  bool is_added_orphan_staged = false;                      // See Ledger::find_staged_orphan.
+  bool is_added_orphan_staged = false;  // See SlotAllocator::find_staged_orphan.
   std::optional<std::pair<size_t, Orphan>> removed_orphan;  // With its page index.
   std::optional<uint64_t> added_overflow_address;  // Of a new overflow page of the orphan table.
 
@@ -65,18 +66,19 @@ struct ClaimRequest : ListHook {
   Event completed;
 };
 
-class Ledger {
+class SlotAllocator {
  public:
   // The most runs that one transaction may free. An atomic write may replace 65 extents.
   static constexpr size_t kMaxFreedRunCount = 84;
   // The most runs of pages in the reservation, apart from the claims of the first request.
   static constexpr size_t kMaxPageRunCount = 32;
 
-  Ledger(const Superblock& superblock, uint32_t slot, const ReservationPage& reservation,
-         const FreeQueuePage& free_queue, OrphanTable orphan_table);
+  SlotAllocator(const Superblock& superblock, uint32_t slot, const ReservationPage& reservation,
+                const FreeQueuePage& free_queue, OrphanTable orphan_table);
 
   static ResourceId get_resource(const Superblock& superblock, uint32_t slot) {
-    return make_resource(ResourceClass::kLedger, superblock.get_journal_header_address(slot));
+    return make_resource(ResourceClass::kSlotAllocator,
+                         superblock.get_journal_header_address(slot));
   }
   ResourceId get_resource() const { return get_resource(superblock_, slot_); }
 
@@ -123,7 +125,7 @@ class Ledger {
 
   // Applies a transaction, which has checked the capacities, and emits the changed pages. An empty
   // `image_buffer` with some capacity saves an allocation.
-  void apply_changes(std::vector<Claim>& claims, const LedgerChanges& changes,
+  void apply_changes(std::vector<Claim>& claims, const SlotAllocatorChanges& changes,
                      const PageWriter& write_page, Bytes image_buffer = {});
 
   OrphanTable orphans;

@@ -11,9 +11,9 @@ using namespace std::chrono_literals;
 constexpr uint32_t kNodeCount = 8;
 constexpr int kRoundCount = 40;
 
-class RenameAbsorptionTest : public FileSystemTest {
+class RenameCoalescingTest : public FileSystemTest {
  protected:
-  RenameAbsorptionTest()
+  RenameCoalescingTest()
       : FileSystemTest({.node_count = kNodeCount, .disk_bytes = kGibibyte, .flush_latency = 1ms}) {}
 
   // Every node renames kRoundCount files onto target/name. Each file contains its first name.
@@ -43,8 +43,8 @@ class RenameAbsorptionTest : public FileSystemTest {
       const RenameResult result =
           (co_await file_system.rename(caller, source, name, target, "name", RenameMode::kReplace))
               .value();
-      if (result.is_absorbed) {
-        ++absorbed_count;
+      if (result.is_coalesced) {
+        ++coalesced_count;
         EXPECT_EQ((co_await file_system.get_attributes(file)).value().link_count, 0);
         EXPECT_EQ(as_string_view((co_await file_system.read(file, 0, 100)).value()), name);
       }
@@ -65,14 +65,14 @@ class RenameAbsorptionTest : public FileSystemTest {
   int lookup_count = 0;  // Of the target, before each rename.
   Credentials renamer;
   uint32_t finished_count = 0;
-  uint32_t absorbed_count = 0;
+  uint32_t coalesced_count = 0;
 };
 
-TEST_F(RenameAbsorptionTest, AbsorbedFilesAreFreed) {
+TEST_F(RenameCoalescingTest, CoalescedFilesAreFreed) {
   source = create_directory(0, root, "tmp");
   target = create_directory(0, root, "new");
   run_race();
-  EXPECT_GT(absorbed_count, 0);
+  EXPECT_GT(coalesced_count, 0);
   expect_one_last_file();
   simulator.run_for(10s);
   const FsckReport report = check_crash_image();
@@ -80,14 +80,14 @@ TEST_F(RenameAbsorptionTest, AbsorbedFilesAreFreed) {
   EXPECT_EQ(report.orphan_count, 0);
 }
 
-TEST_F(RenameAbsorptionTest, RenamesWithinOneDirectoryAreAbsorbed) {
+TEST_F(RenameCoalescingTest, RenamesWithinOneDirectoryAreCoalesced) {
   source = target = create_directory(0, root, "new");
   run_race();
-  EXPECT_GT(absorbed_count, 0);
+  EXPECT_GT(coalesced_count, 0);
   expect_one_last_file();
 }
 
-TEST_F(RenameAbsorptionTest, LookupsOfARenameShareOneGrantOfTheBucket) {
+TEST_F(RenameCoalescingTest, LookupsOfARenameShareOneGrantOfTheBucket) {
   source = create_directory(0, root, "tmp");
   target = create_directory(0, root, "new");
   lookup_count = 2;
@@ -105,7 +105,7 @@ TEST_F(RenameAbsorptionTest, LookupsOfARenameShareOneGrantOfTheBucket) {
 }
 
 // The hint is wrong: no rename follows these lookups.
-TEST_F(RenameAbsorptionTest, EndlessLookupsOfATargetStarveNoRename) {
+TEST_F(RenameCoalescingTest, EndlessLookupsOfATargetStarveNoRename) {
   source = create_directory(0, root, "tmp");
   target = create_directory(0, root, "new");
   renamer.is_renaming = true;
@@ -128,21 +128,21 @@ TEST_F(RenameAbsorptionTest, EndlessLookupsOfATargetStarveNoRename) {
   expect_one_last_file();
 }
 
-// The later rename might not be permitted to replace the absorbed file.
-TEST_F(RenameAbsorptionTest, RenameIntoAStickyDirectoryIsNotAbsorbed) {
+// The later rename might not be permitted to replace the coalesced file.
+TEST_F(RenameCoalescingTest, RenameIntoAStickyDirectoryIsNotCoalesced) {
   source = create_directory(0, root, "tmp");
   target = create_directory(0, root, "new", 01777);
   run_race();
-  EXPECT_EQ(absorbed_count, 0);
+  EXPECT_EQ(coalesced_count, 0);
   expect_one_last_file();
 }
 
 // If the target were another link of the source, the rename would have to keep both names.
-TEST_F(RenameAbsorptionTest, FileWithAnotherLinkIsNotAbsorbed) {
+TEST_F(RenameCoalescingTest, FileWithAnotherLinkIsNotCoalesced) {
   source = create_directory(0, root, "tmp");
   target = create_directory(0, root, "new");
   run_race(/*has_second_links=*/true);
-  EXPECT_EQ(absorbed_count, 0);
+  EXPECT_EQ(coalesced_count, 0);
   expect_one_last_file();
 }
 
