@@ -28,6 +28,7 @@ Not tried: precompiled headers, which complicate ccache; and a cache of clang-ti
 ## What failed
 
 Four shards for each of the two lock tests ran in a quarter of the time, but half of the shards missed a rare path that the whole range of seeds reaches.
+So eight shards now check the same seeds, and a separate test runs them in order only until every rare path has been counted.
 
 Emulated guests need real CPUs. At a load average of 230 from other builds, ten guests shared five cores, and `cluster up` timed out in many of their tests.
 Idle priority does not protect against that, because the kernel's autogroups divide the CPUs among terminal sessions first. So the guests do not share a phase with the sanitizers.

@@ -294,33 +294,64 @@ class RandomSchedule {
 
 using RandomScheduleTest = LockFixture;
 
-// Also verifies that the schedules reached the paths that `counter_names` count.
-void run_schedules(Duration lease, std::initializer_list<const char*> counter_names) {
-  const char* seed_count_text = std::getenv("TANDEMFS_LOCK_SEED_COUNT");
-  const uint64_t seed_count = seed_count_text == nullptr ? 800 : std::stoull(seed_count_text);
-  std::map<std::string, CounterDelta> rare_paths;
+// The partitions and pauses of a schedule outlast the ping timeout only with a short lease.
+constexpr Duration kShortLease = 100ms;
+constexpr uint64_t kSeedShardCount = 8;
+
+uint64_t get_seed_count() {
+  const char* text = std::getenv("TANDEMFS_LOCK_SEED_COUNT");
+  return text == nullptr ? 800 : std::stoull(text);
+}
+
+// The parameter is the index of a shard of the seeds.
+class RandomScheduleShardTest : public LockFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static void run_schedules(Duration lease) {
+    for (uint64_t seed = 1 + GetParam(); seed <= get_seed_count(); seed += kSeedShardCount) {
+      ASSERT_THAT(RandomSchedule(seed, lease).run_schedule(), testing::IsEmpty())
+          << "seed " << seed;
+    }
+  }
+};
+
+TEST_P(RandomScheduleShardTest, KeepsExclusionFreshnessAndProgress) {
+  run_schedules(ClusterConfig().lease);
+}
+
+TEST_P(RandomScheduleShardTest, KeepsExclusionFreshnessAndProgressThroughPingTimeouts) {
+  run_schedules(kShortLease);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomScheduleShardTest,
+                         testing::Range(uint64_t{0}, kSeedShardCount));
+
+// Runs the seeds of all shards until each of the counters has risen.
+void expect_counters_to_rise(Duration lease, std::initializer_list<const char*> counter_names) {
+  std::map<std::string, CounterDelta> unchanged_counters;
   for (const char* name : counter_names) {
-    rare_paths.emplace(name, name);
+    unchanged_counters.emplace(name, name);
   }
-  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
-    ASSERT_THAT(RandomSchedule(seed, lease).run_schedule(), testing::IsEmpty()) << "seed " << seed;
+  for (uint64_t seed = 1; seed <= get_seed_count() && !unchanged_counters.empty(); ++seed) {
+    RandomSchedule(seed, lease).run_schedule();
+    std::erase_if(unchanged_counters,
+                  [](const auto& entry) { return entry.second.get_value() > 0; });
   }
-  for (const auto& [name, delta] : rare_paths) {
-    EXPECT_GT(delta.get_value(), 0) << name;
+  for (const auto& [name, delta] : unchanged_counters) {
+    ADD_FAILURE() << name << " did not rise in " << get_seed_count() << " seeds";
   }
 }
 
-TEST_F(RandomScheduleTest, KeepsExclusionFreshnessAndProgress) {
-  run_schedules(
+TEST_F(RandomScheduleTest, FixedSeedsReachRarePaths) {
+  expect_counters_to_rise(
       ClusterConfig().lease,
       {"lock.client.crossed_revocations", "lock.client.evictions", "lock.client.ignored_frames",
        "lock.server.absorbed_requests", "lock.server.evicted_values", "lock.server.granted_values",
        "lock.server.ignored_frames", "lock.server.replaced_connections"});
 }
 
-// The partitions and pauses of a schedule outlast the ping timeout only with a short lease.
-TEST_F(RandomScheduleTest, KeepsExclusionFreshnessAndProgressThroughPingTimeouts) {
-  run_schedules(100ms, {"lock.client.silence_reconnects", "lock.server.replaced_connections"});
+TEST_F(RandomScheduleTest, FixedSeedsReachPingTimeouts) {
+  expect_counters_to_rise(kShortLease,
+                          {"lock.client.silence_reconnects", "lock.server.replaced_connections"});
 }
 
 TEST_F(RandomScheduleTest, IsDeterministic) {
