@@ -17,4 +17,4 @@ A helper thread reads the stack, within the barrier's 2 s.
 ## Test
 
 None, and the hang was never seen. A test that blocked an `execve` on a paused node passed without the fix on 6.1.197 and 7.3, so it was deleted. No older kernel was at hand.
-`read_origin` reads `stat` of a caller's ancestors, which takes the same lock; that was not examined.
+`has_later_descendant` reads `stat` of a caller's ancestors in the event loop, which takes the same lock. It runs only while a former lock holder that the node may not kill is alive, and was left as it is.
