@@ -6,6 +6,7 @@
 #include <sys/mount.h>
 #include <sys/xattr.h>
 
+#include <boost/scope_exit.hpp>
 #include <map>
 
 #include "cluster/capabilities.h"
@@ -263,6 +264,26 @@ TEST_F(RenameIoctlTest, ForgedRequestCrossesNoBindMount) {
               kNeedsSystemCall);
   });
   EXPECT_THAT(list_names(remote / "bound"), ElementsAre("file"));
+}
+
+TEST_F(RenameIoctlTest, CachedMountTableFollowsTheNodesNamespace) {
+  const Path bound = local / "bound";
+  create_directory(bound, 0777);
+  const auto move_file = [&](const Path& source, const Path& target) {
+    return try_preloaded_rename(source / "file", target / "file");
+  };
+  ASSERT_EQ(move_file(bound, local), 0);
+  ASSERT_EQ(move_file(local, bound), 0);
+  ASSERT_EQ(count_ioctl_renames(), 2);
+  {
+    ASSERT_EQ(mount(bound.c_str(), bound.c_str(), nullptr, MS_BIND, nullptr), 0);
+    BOOST_SCOPE_EXIT_ALL(&) { umount2(bound.c_str(), MNT_DETACH); };
+    const FileDescriptor target = open_control(local);
+    EXPECT_EQ(forge_ioctl(open_control(bound), "file", get_status(target).st_ino, "file"),
+              kNeedsSystemCall);
+  }
+  EXPECT_EQ(move_file(bound, local), 0);
+  EXPECT_EQ(count_ioctl_renames(), 3);
 }
 
 TEST_F(RenameIoctlTest, RootWithoutCapabilitiesOverridesNoPermission) {

@@ -11,6 +11,7 @@
 #include "fuse/names/rename_guard.h"
 #include "fuse/names/walk_barrier.h"
 #include "fuse/nodes/cache_invalidator.h"
+#include "fuse/process/caller_mounts.h"
 #include "fuse/restart/connection_state.h"
 
 namespace tandemfs {
@@ -37,6 +38,7 @@ struct MountContext : boost::noncopyable {
   ConnectionState& connection;
   NodeTable nodes;
   MountRoot mount_root;
+  CallerMounts caller_mounts;
   CacheInvalidator invalidator;
   KernelPages kernel_pages;
   KernelSizes kernel_sizes;

@@ -4,11 +4,10 @@
 
 #include "fs/inode/permissions.h"
 #include "fuse/handlers/credentials.h"
-#include "fuse/process/caller_mounts.h"
 
 namespace tandemfs {
 
-ControlCaller::ControlCaller(const MountContext& context, const Request& request)
+ControlCaller::ControlCaller(MountContext& context, const Request& request)
     : context_(context), credentials_(tandemfs::get_credentials(request, /*checked_inodes=*/{})) {
   // A mount point keeps its dentry, and so its node.
   credentials_.may_be_mount_point = [this](InodeId inode) {
@@ -24,8 +23,8 @@ bool ControlCaller::has_assumed_capabilities(std::initializer_list<int> capabili
 
 bool ControlCaller::may_see_other_mounts() {
   if (!may_see_other_mounts_) {
-    may_see_other_mounts_ = !has_single_uncovered_mount(static_cast<pid_t>(credentials_.thread_id),
-                                                        context_.get_device_number());
+    may_see_other_mounts_ = !context_.caller_mounts.has_single_uncovered_mount(
+        static_cast<pid_t>(credentials_.thread_id), context_.get_device_number());
   }
   return *may_see_other_mounts_;
 }

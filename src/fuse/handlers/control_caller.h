@@ -12,7 +12,7 @@ namespace tandemfs {
 
 class ControlCaller : boost::noncopyable {
  public:
-  ControlCaller(const MountContext& context, const Request& request);
+  ControlCaller(MountContext& context, const Request& request);
 
   // They refer to this object.
   const Credentials& get_credentials() const { return credentials_; }
@@ -20,11 +20,10 @@ class ControlCaller : boost::noncopyable {
   // one of `capabilities` in the node's user namespace.
   bool has_assumed_capabilities(std::initializer_list<int> capabilities) const;
   // Whether the caller sees a second mount of the volume or a mount inside it, or that is unknown.
-  // The first call reads its mount table.
   bool may_see_other_mounts();
 
  private:
-  const MountContext& context_;
+  MountContext& context_;
   Credentials credentials_;
   std::optional<bool> may_see_other_mounts_;
 };

@@ -22,6 +22,19 @@ constexpr Duration kPollInterval = std::chrono::microseconds(100);
 
 Counter read_count("fuse.procfs_reads");
 
+// The text of the link identifies the namespace. To follow the link would allocate an inode.
+std::string read_namespace_link(pid_t thread_id, std::string_view type) {
+  char text[64];
+  const std::string path = fmt::format("/proc/{}/ns/{}", thread_id, type);
+  return {text,
+          static_cast<size_t>(std::max<ssize_t>(readlink(path.c_str(), text, sizeof(text)), 0))};
+}
+
+bool is_in_own_namespace(pid_t thread_id, std::string_view type) {
+  const std::string text = read_namespace_link(thread_id, type);
+  return !text.empty() && text == read_namespace_link(gettid(), type);
+}
+
 }  // namespace
 
 bool is_own_thread(pid_t thread_id) { return tgkill(getpid(), thread_id, 0) == 0; }
@@ -79,13 +92,9 @@ std::optional<uint64_t> find_file_position(pid_t thread_id, uint32_t descriptor)
   return text >> key >> position && key == "pos:" ? std::optional(position) : std::nullopt;
 }
 
-bool is_in_own_user_namespace(pid_t thread_id) {
-  struct stat own{};
-  struct stat other{};
-  return stat("/proc/self/ns/user", &own) == 0 &&
-         fstat(open_thread_file(thread_id, "ns/user").get(), &other) == 0 &&
-         own.st_ino == other.st_ino;
-}
+bool is_in_own_user_namespace(pid_t thread_id) { return is_in_own_namespace(thread_id, "user"); }
+
+bool is_in_own_mount_namespace(pid_t thread_id) { return is_in_own_namespace(thread_id, "mnt"); }
 
 std::string_view find_status_value(std::string_view status, std::string_view key) {
   const std::string prefix = fmt::format("\n{}:\t", key);

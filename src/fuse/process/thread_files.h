@@ -35,6 +35,8 @@ std::optional<uint64_t> find_file_position(pid_t thread_id, uint32_t descriptor)
 
 // Whether the thread is in the node's user namespace. Returns false if that is unknown.
 bool is_in_own_user_namespace(pid_t thread_id);
+// The same for the mount namespace of the calling thread.
+bool is_in_own_mount_namespace(pid_t thread_id);
 
 // Returns the value of the line `key` in the content of "status", or an empty string.
 std::string_view find_status_value(std::string_view status, std::string_view key);
