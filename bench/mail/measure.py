@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
-"""Times Postfix, Dovecot and the tree commands on two nodes, or on ext4, with mail sizes.
+"""Times Postfix, Dovecot and the tree commands on two servers, or on ext4, with mail sizes.
 
-Node 0 delivers. Node 1 reads, and verifies every message. Counts are sums over both nodes for each
-item. The servers' own files, Postfix's queue included, are in /dev/shm. Needs root, and the
+Server 0 delivers. Server 1 reads, and verifies every message. Counts are sums over all nodes for
+each item. The servers' own files, Postfix's queue included, are in /dev/shm. Needs root, and the
 packages of packages.txt. volumes.py lists the environment variables.
 """
 
 import argparse
 import collections
 import contextlib
+import itertools
 import math
 import os
 import random
@@ -20,7 +21,7 @@ from pathlib import Path
 
 from messages import (LARGE_KEY_PREFIX, create_message, fetch_keys, read_maildir_keys, require_ok,
                       verify_message)
-from servers import MAIL_USER_ID, Dovecot, Postfix, SubmissionClient, create_maildir
+from servers import Dovecot, Postfix, SubmissionClient, create_maildir
 from volumes import Volume, create_temporary_directory, run_command, start_volume, wait_until
 
 DELIVERY_TIMEOUT_SECONDS = 300
@@ -42,21 +43,32 @@ class Benchmark:
                  stack: contextlib.ExitStack) -> None:
         self.options, self.volume, self.server_directory = options, volume, server_directory
         self.users = [f"user{index}" for index in range(options.mailboxes)]
-        self.roots = [mount / "mail" for mount in volume.mounts]
         self.expected_keys: dict[str, list[str]] = collections.defaultdict(list)
-        self.roots[0].mkdir()
-        if options.ancestor_owner == "mail":
-            for path in (volume.mounts[0], self.roots[0]):
-                os.chown(path, MAIL_USER_ID, MAIL_USER_ID)
+        self.mail_directory, self.maildir_name = ("", "") if options.flat else ("mail", "Maildir")
+        self.roots = [volume.mounts[node] / self.mail_directory for node in (0, -1)]
+        self.roots[0].mkdir(exist_ok=True)
+        for path in (volume.mounts[0], self.roots[0]):
+            path.chmod(options.ancestor_mode)
         all_users = [*self.users, "reader", "idler", "locked"]
         with ThreadPoolExecutor(options.sessions) as executor:
-            list(executor.map(lambda user: create_maildir(self.roots[0], user), all_users))
+            list(executor.map(
+                lambda user: create_maildir(self.roots[0], user, self.maildir_name), all_users))
+        mount_parent = volume.mounts[0].parent
+        delivery_mounts = dict(zip(all_users, itertools.cycle(volume.mounts[:-1])))
         self.postfix = stack.enter_context(Postfix(
-            server_directory / "postfix", "host0", self.roots[0], all_users, options.postfix))
+            server_directory / "postfix", "host0", mount_parent, all_users, options.postfix,
+            lambda user: self.get_maildir(delivery_mounts[user], user).relative_to(mount_parent)))
+        # %NNn is a hash of the user name modulo N, and the name of a mount is its node's index.
+        hashed_mount = (mount_parent / f"%{options.server_nodes}Nn" if options.server_nodes > 1
+                        else volume.mounts[0])
         self.dovecots = [
             stack.enter_context(Dovecot(
-                server_directory / f"dovecot{node}", f"host{node}", root, options.dovecot))
-            for node, root in enumerate(self.roots)]
+                server_directory / f"dovecot{index}", f"host{index}", self.roots[index],
+                [f"mail_location = maildir:{self.get_maildir(mount, '%n')}", *options.dovecot]))
+            for index, mount in enumerate((hashed_mount, volume.mounts[-1]))]
+
+    def get_maildir(self, mount: Path, user: str) -> Path:
+        return mount / self.mail_directory / user / self.maildir_name
 
     @contextlib.contextmanager
     def measure_step(self, label: str, item_count: int) -> Iterator[None]:
@@ -141,7 +153,7 @@ class Benchmark:
                         file.write(content[offset:offset + 4096])
                     os.fsync(file.fileno())
         for index in range(file_count):
-            if (self.volume.mounts[1] / f"large{index}").read_bytes() != content:
+            if (self.volume.mounts[-1] / f"large{index}").read_bytes() != content:
                 raise AssertionError(f"file large{index} differs from what was written")
 
     def measure_postfix(self) -> None:
@@ -205,7 +217,8 @@ class Benchmark:
     def measure_stale_lock(self) -> None:
         """Times a SELECT with new mail, after a machine has died with the mailbox's lock file."""
         self.deliver_messages(self.dovecots[0], "before", ["locked"], 1)
-        (self.roots[0] / "locked/Maildir/dovecot-uidlist.lock").write_text("999999:deadhost")
+        maildir = self.get_maildir(self.volume.mounts[0], "locked")
+        (maildir / "dovecot-uidlist.lock").write_text("999999:deadhost")
         self.deliver_messages(self.postfix, "after", ["locked"], 1)
         with self.dovecots[1].connect_reader("locked") as client:
             with self.measure_step("SELECT with a stale lock file", 1):
@@ -227,10 +240,10 @@ class Benchmark:
                          "tar x": 'tar -xf "$0.tar" -C "$1"'}
         read_commands = {"find": 'find "$0"', "ls -lR": 'ls -lR "$0"',
                          "grep -r": '! grep -r "^absent text$" "$0"'}
-        # Each read command gets a copy that node 1 has not cached.
+        # Each read command gets a copy that server 1 has not cached.
         for (copy_label, copy_script), (read_label, read_script) in zip(
                 copy_commands.items(), read_commands.items()):
-            target, copy = (mount / "tree" for mount in self.volume.mounts)
+            target, copy = (self.volume.mounts[node] / "tree" for node in (0, -1))
             target.mkdir()
             with self.measure_step(copy_label, file_count):
                 run_command("sh", "-c", f'{copy_script} && sync -f "$1"', source, target)
@@ -244,7 +257,8 @@ class Benchmark:
         with ThreadPoolExecutor(self.options.sessions) as executor:
             list(executor.map(
                 lambda user: require_equal_keys(
-                    read_maildir_keys(self.roots[1] / user / "Maildir"), self.expected_keys[user]),
+                    read_maildir_keys(self.get_maildir(self.volume.mounts[-1], user)),
+                    self.expected_keys[user]),
                 list(self.expected_keys)))
         print(f"{sum(map(len, self.expected_keys.values()))} stored messages verified")
         for dovecot in self.dovecots:
@@ -262,19 +276,27 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--idle-messages", type=int, default=10)
     parser.add_argument("--mailboxes", type=int, default=200)
     parser.add_argument("--sessions", type=int, default=16)
-    parser.add_argument("--ancestor-owner", choices=["root", "mail"], default="root",
-                        help="the user who owns the directories above the users' homes")
+    parser.add_argument("--ancestor-mode", type=lambda text: int(text, 8), default=0o755,
+                        help="the mode of the directories above the users' homes")
+    parser.add_argument("--flat", action="store_true",
+                        help="a Maildir is MOUNT/USER instead of MOUNT/mail/USER/Maildir")
+    parser.add_argument("--server-nodes", type=int, default=1,
+                        help="the delivering server divides the users among this many nodes")
     parser.add_argument("--seed", type=int, default=1, help="selects sizes and recipients")
     for server in ("postfix", "dovecot"):
         parser.add_argument(f"--{server}", action="append", default=[], metavar="SETTING",
                             help="a line to add to its configuration, with braces doubled")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.system == "ext4" and options.server_nodes != 1:
+        parser.error("--server-nodes needs --system tandemfs")
+    return options
 
 
 def main() -> None:
     options = parse_options()
     with contextlib.ExitStack() as stack:
-        volume = stack.enter_context(start_volume(options.system, 2, options.flush_latency_ms))
+        volume = stack.enter_context(
+            start_volume(options.system, options.server_nodes + 1, options.flush_latency_ms))
         server_directory = stack.enter_context(create_temporary_directory("/dev/shm"))
         benchmark = Benchmark(options, volume, server_directory, stack)
         print(f"{options.system:34}{'items/s':>10}{'ms':>10}", *(f"{name:>8}" for name in COLUMNS))

@@ -6,7 +6,7 @@ import smtplib
 import socket
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Self
 
@@ -99,9 +99,10 @@ mmap_disable = yes
 SUPERVISOR_SCRIPT = 'hostname "$0" && { "$@" & cat >/dev/null; }'
 
 
-def create_maildir(mail_root: Path, user: str) -> None:
-    maildir = mail_root / user / "Maildir"
-    for path in (maildir.parent, maildir, maildir / "tmp", maildir / "new", maildir / "cur"):
+def create_maildir(mail_root: Path, user: str, subdirectory: str = "Maildir") -> None:
+    home = mail_root / user
+    maildir = home / subdirectory
+    for path in dict.fromkeys((home, maildir, maildir / "tmp", maildir / "new", maildir / "cur")):
         path.mkdir(0o700)
         os.chown(path, MAIL_USER_ID, MAIL_USER_ID)
 
@@ -185,14 +186,16 @@ class MailServer:
 
 class Postfix(MailServer):
     def __init__(self, directory: Path, host_name: str, mail_root: Path, users: Iterable[str],
-                 extra_settings: Iterable[str] = ()) -> None:
+                 extra_settings: Iterable[str] = (),
+                 get_maildir: Callable[[str], str | Path] = "{}/Maildir".format) -> None:
+        """`get_maildir` returns a user's Maildir, relative to `mail_root`."""
         super().__init__(directory, host_name, mail_root, directory / "queue/private/smtpd")
         (directory / "queue").mkdir()
         (directory / "etc").mkdir()
         self.write_settings("etc/main.cf", POSTFIX_SETTINGS, extra_settings)
         self.write_settings("etc/master.cf", POSTFIX_SERVICES)
         self.write_settings(
-            "mailboxes", "\n".join(f"{user}@{MAIL_DOMAIN} {user}/Maildir/" for user in users))
+            "mailboxes", "\n".join(f"{user}@{MAIL_DOMAIN} {get_maildir(user)}/" for user in users))
         subprocess.run(["postmap", "-c", directory / "etc", directory / "mailboxes"], check=True)
         self.command = ["postfix", "-c", directory / "etc", "start-fg"]
         self.log_offset, self.delivery_count = 0, 0
