@@ -3,6 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+#include <future>
+
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -90,7 +94,11 @@ struct Checkpointer::Sweep {
 };
 
 Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer)
-    : cache_(cache), log_(log), committer_(committer), thread_([this] { run_checkpoints(); }) {}
+    : cache_(cache),
+      log_(log),
+      committer_(committer),
+      helper_pool_(kMaxWorkerCount - 1),
+      thread_([this] { run_checkpoints(); }) {}
 
 Status Checkpointer::get_status() const {
   const std::lock_guard lock(status_mutex_);
@@ -153,7 +161,7 @@ Result<bool> Checkpointer::keep_blocks_in_log(std::span<const uint64_t> block_of
 }
 
 void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
-  std::vector<std::jthread> helpers;
+  std::vector<std::future<void>> helpers;
   while (sweep.taken_count < sweep.offsets.size()) {
     // The blocks have left the queue, so a stop must complete the sweep.
     const auto slice = sweep.take_slice(worker_index * kMaxSliceBlockCount, is_stopping_);
@@ -163,8 +171,10 @@ void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
     }
     if (worker_index == 0 && slice.size() == kMaxSliceBlockCount &&
         helpers.size() + 1 < kMaxWorkerCount) {
-      helpers.emplace_back(&Checkpointer::run_sweep_worker, this, std::ref(sweep),
-                           helpers.size() + 1);
+      helpers.push_back(boost::asio::post(
+          helper_pool_, std::packaged_task<void()>([this, &sweep, index = helpers.size() + 1] {
+            run_sweep_worker(sweep, index);
+          })));
     }
     slice_counter.add();
     const Status stamp_status = log_.stamp_head_position();
@@ -176,6 +186,7 @@ void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
     sweep.failed_offsets.insert(sweep.failed_offsets.end(), failed_offsets.begin(),
                                 failed_offsets.end());
   }
+  std::ranges::for_each(helpers, &std::future<void>::wait);
 }
 
 Status Checkpointer::run_checkpoint() {

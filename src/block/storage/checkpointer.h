@@ -10,6 +10,7 @@
 //
 // The journals have the lowest addresses, so most of their blocks are released before their turn.
 
+#include <boost/asio/thread_pool.hpp>
 #include <thread>
 
 #include "block/storage/block_cache.h"
@@ -49,6 +50,8 @@ class Checkpointer {
   mutable std::mutex status_mutex_;
   Status status_;  // Guarded by status_mutex_.
   std::atomic<bool> is_stopping_ = false;
+  // Its threads outlast a sweep, because a new thread's buffer and io_uring take milliseconds.
+  boost::asio::thread_pool helper_pool_;
   std::jthread thread_;
 };
 

@@ -7,13 +7,8 @@
 
 #include <future>
 
-#include "base/counter.h"
-
 namespace tandemfs {
 namespace {
-
-Counter commit_counter("block.storage.commits");
-Counter commit_time_counter("block.storage.commit_microseconds");
 
 // The first version of struct sched_attr, whose kernel header conflicts with glibc 2.36.
 struct SchedulerAttributes {
@@ -36,8 +31,11 @@ void request_short_time_slice() {
 
 }  // namespace
 
-GroupCommitter::GroupCommitter(std::function<Status()> commit, Duration min_interval)
-    : commit_(std::move(commit)), min_interval_(min_interval), thread_([this] { run_commits(); }) {}
+GroupCommitter::GroupCommitter(const char* thread_name, std::function<Status()> commit,
+                               Duration min_interval)
+    : commit_(std::move(commit)),
+      min_interval_(min_interval),
+      thread_([this, thread_name] { run_commits(thread_name); }) {}
 
 GroupCommitter::~GroupCommitter() {
   const std::lock_guard lock(mutex_);
@@ -97,8 +95,8 @@ bool GroupCommitter::wait_for_request(std::unique_lock<std::mutex>& lock) {
   return std::exchange(is_requested_, false) || !is_stopping_;
 }
 
-void GroupCommitter::run_commits() {
-  prctl(PR_SET_NAME, "block-commit");
+void GroupCommitter::run_commits(const char* thread_name) {
+  prctl(PR_SET_NAME, thread_name);
   prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would lengthen every interval.
   request_short_time_slice();
   std::vector<Callback> callbacks;
@@ -113,9 +111,6 @@ void GroupCommitter::run_commits() {
 
     const auto start_time = std::chrono::steady_clock::now();
     const Status status = commit_();
-    commit_counter.add();
-    commit_time_counter.add((std::chrono::steady_clock::now() - start_time) /
-                            std::chrono::microseconds(1));
 
     lock.lock();
     status_ = status;

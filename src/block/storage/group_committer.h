@@ -21,7 +21,7 @@ class GroupCommitter {
   static constexpr std::chrono::milliseconds kMaxCommitDelay{2};
 
   // Commits start at least `min_interval` apart.
-  GroupCommitter(std::function<Status()> commit, Duration min_interval);
+  GroupCommitter(const char* thread_name, std::function<Status()> commit, Duration min_interval);
   // Serves the pending requests first, but not a delayed one.
   ~GroupCommitter();
 
@@ -46,7 +46,7 @@ class GroupCommitter {
  private:
   // Returns false if the committer is stopping.
   bool wait_for_request(std::unique_lock<std::mutex>& lock);
-  void run_commits();
+  void run_commits(const char* thread_name);
 
   const std::function<Status()> commit_;
   const Duration min_interval_;

@@ -10,6 +10,8 @@
 namespace tandemfs {
 namespace {
 
+Counter commit_counter("block.storage.commits");
+Counter commit_time_counter("block.storage.commit_microseconds");
 Counter streamed_byte_counter("block.storage.streamed_bytes");
 
 // Plain writes start a commit at this size, so a durable write never waits behind many of them.
@@ -53,8 +55,9 @@ ImageStore::ImageStore(File& image, std::unique_ptr<BlockCache> cache,
       is_read_only_(options.is_read_only),
       cache_(std::move(cache)),
       log_(std::move(log)),
-      committer_([this] { return commit(); }, options.min_commit_interval) {
+      committer_("block-commit", [this] { return commit(); }, options.min_commit_interval) {
   if (log_) {
+    image_syncer_.emplace("block-sync", [this] { return log_->sync_image(); }, Duration::zero());
     checkpointer_.emplace(*cache_, *log_, committer_);
   }
 }
@@ -149,7 +152,7 @@ Status ImageStore::wait_for_space() {
   return committer_.run_commit();
 }
 
-Status ImageStore::write_streamed(uint64_t offset, ByteSpan data) {
+Status ImageStore::write_through(uint64_t offset, ByteSpan data) {
   TRY(check_writable(offset, data.size()));
   streamed_byte_counter.add(data.size());
   for (size_t done = 0; done < data.size();) {
@@ -159,7 +162,20 @@ Status ImageStore::write_streamed(uint64_t offset, ByteSpan data) {
     }
     done += length;
   }
-  return revoke_records(offset, data.size());
+  return {};
+}
+
+void ImageStore::write_streamed(uint64_t offset, ByteSpan data,
+                                const GroupCommitter::Callback& on_completion) {
+  if (const Status status = write_through(offset, data); !status || !log_) {
+    on_completion(status);
+    return;
+  }
+  image_syncer_->call_after_commit(
+      image_syncer_->request_commit(),
+      [this, offset, length = data.size(), on_completion](const Status& status) {
+        on_completion(status ? revoke_records(offset, length) : status);
+      });
 }
 
 Status ImageStore::discard(uint64_t offset, uint64_t length) {
@@ -170,7 +186,10 @@ Status ImageStore::discard(uint64_t offset, uint64_t length) {
   // A failed call may have deallocated a part of the range.
   if (is_discarded.value_or(true)) {
     cache_->invalidate_range(begin, end - begin);
-    TRY(revoke_records(begin, end - begin));
+    if (log_) {
+      TRY(image_syncer_->run_commit());
+      TRY(revoke_records(begin, end - begin));
+    }
   }
   return is_discarded ? Status() : tl::unexpected(is_discarded.error());
 }
@@ -192,10 +211,7 @@ Status ImageStore::allocate_range(uint64_t offset, uint64_t length) {
 }
 
 Status ImageStore::revoke_records(uint64_t offset, uint64_t length) {
-  if (!log_) {
-    return {};
-  }
-  const LogWriter::Record sync_record = TRY(log_->sync_image());
+  const LogWriter::Record sync_record = log_->make_sync_record();
   const LogWriter::Record revocation{.image_offset = offset,
                                      .flagged_length = length | kRevocationFlag};
   while (!log_->try_append(std::array{sync_record, revocation})) {
@@ -224,11 +240,13 @@ Status ImageStore::close() {
 
 Status ImageStore::commit() {
   TRY(check_no_sync_failed());
-  if (log_) {
-    return log_->commit();
-  }
-  TRY(cache_->write_back_all());
-  return image_.sync();
+  const auto start_time = std::chrono::steady_clock::now();
+  Status status =
+      log_ ? log_->commit() : cache_->write_back_all().and_then([this] { return image_.sync(); });
+  commit_counter.add();
+  commit_time_counter.add((std::chrono::steady_clock::now() - start_time) /
+                          std::chrono::microseconds(1));
+  return status;
 }
 
 }  // namespace tandemfs

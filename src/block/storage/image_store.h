@@ -46,8 +46,10 @@ class ImageStore {
   // These two are those of BlockDevice.
   Status read_uncached(uint64_t offset, std::span<uint8_t> output);
   std::vector<DiskRange> list_data_ranges(DiskRange range);
-  // Writes `data` to the image only. Until it returns, no other write may overlap it.
-  Status write_streamed(uint64_t offset, ByteSpan data);
+  // Writes `data` to the image only, and returns without waiting for its sync. A commit that starts
+  // after `on_completion` makes it durable. Until that call, no other write may overlap it.
+  void write_streamed(uint64_t offset, ByteSpan data,
+                      const GroupCommitter::Callback& on_completion);
   Status discard(uint64_t offset, uint64_t length);
   // Also succeeds for a few blocks that have no space, if the log can keep them indefinitely.
   Status allocate_range(uint64_t offset, uint64_t length);
@@ -65,7 +67,8 @@ class ImageStore {
   Status get_checkpoint_status() const;
   void schedule_commit();
   Status wait_for_space();
-  // For a range whose content is in the image.
+  Status write_through(uint64_t offset, ByteSpan data);
+  // For a range whose content a completed sync has made durable in the image.
   Status revoke_records(uint64_t offset, uint64_t length);
   Status commit();
 
@@ -77,6 +80,8 @@ class ImageStore {
   std::atomic<uint64_t> unbacked_block_count_ = cache_->get_queued_count();
   GroupCommitter committer_;
   std::optional<Checkpointer> checkpointer_;
+  // With a log, concurrent streamed writes and discards share its syncs of the image.
+  std::optional<GroupCommitter> image_syncer_;
 };
 
 // How often a write that has found the cache or the log full tries again.

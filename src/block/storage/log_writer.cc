@@ -197,33 +197,34 @@ uint64_t LogWriter::pad_in_first_lap(uint64_t position, uint64_t group_bytes) {
   return kPaddedWriteBytes;
 }
 
-Status LogWriter::write_stamp() {
-  stamp_.head_position = head_position_;
-  return write_image_stamp(image_, stamp_, Durability::kVolatile);
+Status LogWriter::write_stamp(ImageStamp stamp) {
+  stamp.head_position = head_position_;
+  TRY(write_image_stamp(image_, stamp, Durability::kVolatile));
+  written_stamp_ = stamp;
+  return {};
 }
 
 Status LogWriter::stamp_head_position() {
-  const std::lock_guard lock(header_mutex_);
-  return write_stamp();
+  const uint64_t head_position = head_position_;
+  const std::lock_guard lock(stamp_mutex_);
+  return written_stamp_.head_position >= head_position ? Status() : write_stamp(written_stamp_);
 }
 
 // The log refers to a sync count only after the sync, so the stamp may be durable before the data.
 Status LogWriter::stamp_and_sync_image() {
-  started_sync_count_ = ++stamp_.sync_count;
-  TRY(write_stamp());
+  ++stamp_.sync_count;
+  {
+    const std::lock_guard lock(stamp_mutex_);
+    TRY(write_stamp(stamp_));
+  }
   TRY(image_.sync());
   completed_sync_count_ = stamp_.sync_count;
   return {};
 }
 
-// Concurrent callers share a sync that starts after their calls.
-Result<LogWriter::Record> LogWriter::sync_image() {
-  const uint64_t earlier_sync_count = started_sync_count_;
+Status LogWriter::sync_image() {
   const std::lock_guard lock(header_mutex_);
-  if (completed_sync_count_ <= earlier_sync_count) {
-    TRY(stamp_and_sync_image());
-  }
-  return Record{.image_offset = completed_sync_count_, .flagged_length = kSyncCountFlag};
+  return stamp_and_sync_image();
 }
 
 Status LogWriter::advance_tail(uint64_t position) {

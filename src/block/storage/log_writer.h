@@ -39,8 +39,11 @@ class LogWriter {
   // Makes the appended records durable, with one flush if the log has parity slots.
   Status commit();
 
-  // Syncs the image, and returns the record which makes the log depend on that sync.
-  Result<Record> sync_image();
+  Status sync_image();
+  // Makes the log depend on the last completed sync of the image.
+  Record make_sync_record() const {
+    return {.image_offset = completed_sync_count_, .flagged_length = kSyncCountFlag};
+  }
 
   // Call it before a write-back, after which an earlier copy of the log no longer fits the image.
   Status stamp_head_position();
@@ -85,8 +88,9 @@ class LogWriter {
   // These require header_mutex_.
   Status change_run_id(uint64_t run_id);
   Status write_header();
-  Status write_stamp();
   Status stamp_and_sync_image();
+  // Requires stamp_mutex_.
+  Status write_stamp(ImageStamp stamp);
 
   File& log_;
   File& image_;
@@ -107,13 +111,15 @@ class LogWriter {
   std::atomic<uint64_t> open_bytes_ = sizeof(LogGroupHeader);
   uint64_t open_position_ = 0;
 
-  std::mutex header_mutex_;  // Guards the next three members, also while they are written.
+  std::mutex header_mutex_;  // Guards the changes of the next three members, and their writes.
   LogHeader header_;
   ImageStamp stamp_;
-  uint64_t completed_sync_count_ = 0;
-  std::atomic<uint64_t> started_sync_count_ = 0;  // Equals stamp_.sync_count.
+  std::atomic<uint64_t> completed_sync_count_ = 0;
 
-  std::mutex header_block_mutex_;  // Unlike header_mutex_, never held during a sync of the image.
+  // Unlike header_mutex_, these two are never held during a sync of the image.
+  std::mutex stamp_mutex_;
+  ImageStamp written_stamp_;
+  std::mutex header_block_mutex_;
   const std::unique_ptr<AlignedBlock> header_block_ = std::make_unique<AlignedBlock>();
 };
 

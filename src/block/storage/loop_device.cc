@@ -36,10 +36,11 @@ GroupCommitter::Callback LoopDevice::create_callback(
   };
 }
 
-Task<Status> LoopDevice::run_on_pool(boost::asio::thread_pool& pool, std::function<Status()> job) {
+Task<Status> LoopDevice::run_on_worker(std::function<Status()> job) {
   const auto completion = std::make_shared<Completion>();
-  boost::asio::post(
-      pool, [job = std::move(job), callback = create_callback(completion)] { callback(job()); });
+  boost::asio::post(workers_, [job = std::move(job), callback = create_callback(completion)] {
+    callback(job());
+  });
   co_await completion->event.wait();
   co_return completion->status;
 }
@@ -74,16 +75,19 @@ Task<Result<std::vector<DiskRange>>> LoopDevice::list_data_ranges(DiskRange rang
 
 Task<Status> LoopDevice::write_streamed(uint64_t offset, ByteSpan data) {
   // The job reads the caller's data. Only the server's stop cancels this coroutine, and then waits.
-  const auto completion = std::make_shared<std::promise<void>>();
+  const auto job_end = std::make_shared<std::promise<void>>();
   const struct JobGuard {
-    std::future<void> completion;
-    ~JobGuard() { completion.wait(); }
-  } guard{completion->get_future()};
-  CO_TRY(co_await run_on_pool(stream_workers_, [&store = store_, offset, data, completion] {
-    Status status = store.write_streamed(offset, data);
-    completion->set_value();
-    return status;
-  }));
+    std::future<void> job_end;
+    ~JobGuard() { job_end.wait(); }
+  } guard{job_end->get_future()};
+  const auto completion = std::make_shared<Completion>();
+  boost::asio::post(stream_workers_, [&store = store_, offset, data, job_end,
+                                      callback = create_callback(completion)] {
+    store.write_streamed(offset, data, callback);
+    job_end->set_value();
+  });
+  co_await completion->event.wait();
+  CO_TRY(Status(completion->status));
   co_return co_await flush();
 }
 

@@ -28,9 +28,7 @@ class LoopDevice final : public BlockDevice {
   Task<Status> allocate_range(uint64_t offset, uint64_t length) override;
   Task<Status> extend(uint64_t size) override;
 
-  Task<Status> run_on_worker(std::function<Status()> job) {
-    return run_on_pool(workers_, std::move(job));
-  }
+  Task<Status> run_on_worker(std::function<Status()> job);
 
  private:
   // Shared with another thread, because the waiting coroutines may be cancelled.
@@ -41,7 +39,6 @@ class LoopDevice final : public BlockDevice {
 
   // Returns a function that any thread may call to set `completion`.
   GroupCommitter::Callback create_callback(const std::shared_ptr<Completion>& completion);
-  Task<Status> run_on_pool(boost::asio::thread_pool& pool, std::function<Status()> job);
   Task<Status> write_streamed(uint64_t offset, ByteSpan data);
   Task<Status> write_buffered(uint64_t offset, ByteSpan data);
   Task<Status> write_as_space_allows(uint64_t offset, ByteSpan data);

@@ -9,6 +9,7 @@ namespace tandemfs {
 namespace {
 
 constexpr size_t kQueueDepth = 128;
+constexpr size_t kRefillCount = kQueueDepth / 4;
 
 class WriteRing {
  public:
@@ -28,17 +29,20 @@ class WriteRing {
 
   bool is_available() const { return setup_result_ == 0; }
 
-  // `writes` has at most kQueueDepth elements.
+  // Refills the queue as writes complete, so that the disk does not drain between them.
   void run_writes(int fd, std::span<RangeWrite> writes, int flags) {
-    for (RangeWrite& write : writes) {
-      io_uring_sqe* const submission = io_uring_get_sqe(&ring_);
-      CHECK(submission != nullptr);
-      io_uring_prep_write(submission, fd, write.data.data(), write.data.size(), write.offset);
-      submission->rw_flags = flags;
-      io_uring_sqe_set_data(submission, &write);
-    }
-    for (size_t pending_count = writes.size(); pending_count > 0;) {
-      const int result = io_uring_submit_and_wait(&ring_, pending_count);
+    for (size_t pending_count = 0; pending_count > 0 || !writes.empty();) {
+      for (; pending_count < kQueueDepth && !writes.empty(); writes = writes.subspan(1)) {
+        RangeWrite& write = writes.front();
+        io_uring_sqe* const submission = io_uring_get_sqe(&ring_);
+        CHECK(submission != nullptr);
+        io_uring_prep_write(submission, fd, write.data.data(), write.data.size(), write.offset);
+        submission->rw_flags = flags;
+        io_uring_sqe_set_data(submission, &write);
+        ++pending_count;
+      }
+      const int result =
+          io_uring_submit_and_wait(&ring_, writes.empty() ? pending_count : kRefillCount);
       CHECK(result >= 0 || result == -EINTR || result == -EAGAIN);
       for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(&ring_, &completion) == 0;) {
         auto& write = *static_cast<RangeWrite*>(io_uring_cqe_get_data(completion));
@@ -58,8 +62,8 @@ class WriteRing {
 
 void write_concurrently(int fd, std::span<RangeWrite> writes, int flags) {
   thread_local WriteRing ring;
-  for (size_t index = 0; ring.is_available() && index < writes.size(); index += kQueueDepth) {
-    ring.run_writes(fd, writes.subspan(index, std::min(kQueueDepth, writes.size() - index)), flags);
+  if (ring.is_available()) {
+    ring.run_writes(fd, writes, flags);
   }
 }
 

@@ -122,7 +122,8 @@ TEST_F(ImageStampTest, CopyFromBeforeAWriteThatBypassedTheLogIsRefused) {
   start_log();
   const Bytes old_image = image.get_visible_content();
   require_value(image.write(kDataOffset, Bytes(kSectorBytes, 1), Durability::kDurable));
-  ASSERT_TRUE(writer->try_append(std::array{require_value(writer->sync_image())}));
+  ASSERT_TRUE(writer->sync_image());
+  ASSERT_TRUE(writer->try_append(std::array{writer->make_sync_record()}));
   require_value(writer->commit());
   EXPECT_EQ(get_error_code(replay_copies(old_image, log.get_visible_content())), EXDEV);
   EXPECT_EQ(replay_copies(image.get_visible_content(), log.get_visible_content()), 1);

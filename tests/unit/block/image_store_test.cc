@@ -59,6 +59,17 @@ class ImageStoreTest : public testing::Test {
     return {};
   }
 
+  std::future<Status> start_streamed_write(uint64_t offset, ByteSpan data) {
+    const auto promise = std::make_shared<std::promise<Status>>();
+    store->write_streamed(offset, data,
+                          [promise](const Status& status) { promise->set_value(status); });
+    return promise->get_future();
+  }
+
+  Status write_streamed(uint64_t offset, ByteSpan data) {
+    return start_streamed_write(offset, data).get();
+  }
+
   static Result<Bytes> recover(Bytes image_content, Bytes log_content,
                                uint64_t cache_bytes = kMinCacheBytes) {
     LossyDisk new_disk;
@@ -141,7 +152,7 @@ class CrashTest : public ImageStoreTest, public testing::WithParamInterface<Dura
     }
     const uint64_t offset = first * kSectorBytes;
     const bool is_streamed = random.draw_chance(0.1);
-    require_value(is_streamed ? store->write_streamed(offset, data) : write(offset, data));
+    require_value(is_streamed ? write_streamed(offset, data) : write(offset, data));
   }
 
   // Gives random sectors of a few blocks a new version, in one batch.
@@ -322,12 +333,47 @@ TEST_F(ImageStoreTest, StreamedWriteRevokesOnlyEarlierRecordsOfItsRange) {
   open_store();
   const uint64_t logged_bytes = get_counter("block.storage.logged_bytes");
   require_value(write(kMebibyte, Bytes(3 * kBlockBytes, 1)));
-  require_value(store->write_streamed(kMebibyte + kBlockBytes, Bytes(kBlockBytes, 2)));
+  require_value(write_streamed(kMebibyte + kBlockBytes, Bytes(kBlockBytes, 2)));
   require_value(write(kMebibyte + kBlockBytes, Bytes(kSectorBytes, 3)));
-  require_value(store->write_streamed(2 * kMebibyte, Bytes(kMebibyte, 4)));
+  require_value(write_streamed(2 * kMebibyte, Bytes(kMebibyte, 4)));
   require_value(commit());
   EXPECT_TRUE(is_visible_content_durable());
   EXPECT_LT(get_counter("block.storage.logged_bytes") - logged_bytes, 8 * kBlockBytes);
+}
+
+TEST_F(ImageStoreTest, StreamedWritesContinueDuringASyncOfTheImageAndShareTheNext) {
+  open_store();
+  std::atomic<int> sync_count = 0;
+  std::atomic<bool> are_written = false;
+  set_request_hook([&](const File& file, bool is_sync) {
+    if (is_sync && &file == &image && ++sync_count == 1) {
+      disk.mutex.unlock();
+      EXPECT_TRUE(wait_until([&] { return are_written.load(); }));
+      disk.mutex.lock();
+    }
+    return Status();
+  });
+  std::vector<std::future<Status>> completions;
+  for (uint8_t index = 1; index < 8; ++index) {
+    completions.push_back(start_streamed_write(index * kMebibyte, Bytes(kMebibyte, index)));
+    EXPECT_TRUE(wait_until([&] { return sync_count > 0; }));
+    EXPECT_EQ(completions.back().wait_for(Duration::zero()), std::future_status::timeout);
+  }
+  are_written = true;
+  for (std::future<Status>& completion : completions) {
+    EXPECT_TRUE(completion.get());
+  }
+  EXPECT_LE(sync_count, 3);  // A checkpoint may add one.
+  EXPECT_TRUE(commit());
+  EXPECT_TRUE(is_visible_content_durable());
+  store.reset();
+}
+
+TEST_F(ImageStoreTest, StreamedWriteFailsIfItsSyncFails) {
+  open_store();
+  fail_next_sync_of(image);
+  EXPECT_FALSE(write_streamed(kMebibyte, Bytes(kMebibyte, 1)));
+  EXPECT_FALSE(commit());
 }
 
 TEST_F(ImageStoreTest, PaddingOfTheFirstLapErasesNoGroup) {
@@ -456,13 +502,13 @@ TEST_F(ImageStoreTest, UnwritableBlockKeepsNoAdjacentBlockInTheLog) {
 TEST(GroupCommitterTest, CallbackReportsItsOwnCommitWheneverItIsAdded) {
   std::binary_semaphore commit_started(0);
   std::binary_semaphore commit_allowed(0);
-  GroupCommitter committer(
-      [&, commit_count = 0]() mutable {
-        commit_started.release();
-        commit_allowed.acquire();
-        return ++commit_count == 2 ? make_error(EIO) : Status();
-      },
-      {});
+  GroupCommitter committer("block-commit",
+                           [&, commit_count = 0]() mutable {
+                             commit_started.release();
+                             commit_allowed.acquire();
+                             return ++commit_count == 2 ? make_error(EIO) : Status();
+                           },
+                           {});
   const auto get_error_future = [&](uint64_t commit_number) {
     const auto promise = std::make_shared<std::promise<int>>();
     committer.call_after_commit(commit_number, [promise](const Status& status) {
