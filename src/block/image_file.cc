@@ -11,6 +11,10 @@
 namespace tandemfs {
 namespace {
 
+bool is_read_only(ImageAccess access) {
+  return access == ImageAccess::kReadOnly || access == ImageAccess::kSnapshot;
+}
+
 class ImageFile final : public OfflineImage {
  public:
   explicit ImageFile(std::unique_ptr<File> image) : image_(std::move(image)) {}
@@ -26,10 +30,11 @@ class ImageFile final : public OfflineImage {
 
   Status initialize(ImageAccess access) {
     const std::optional<OwnerRecord> owner = TRY(read_owner_record(*image_));
-    if (access != ImageAccess::kReadOnly) {
+    if (!is_read_only(access)) {
       ownership_ = TRY(VolumeOwnership::acquire(*image_));
-    } else if (owner && classify_owner(*owner, OwnerRecord::create_local(*image_)) ==
-                            OwnerStatus::kForeign) {
+    } else if (access != ImageAccess::kSnapshot && owner &&
+               classify_owner(*owner, OwnerRecord::create_local(*image_)) ==
+                   OwnerStatus::kForeign) {
       spdlog::warn("{} has not been released on {}; results are invalid if it is in use there",
                    image_->get_path().string(), owner->describe_owner());
     }
@@ -195,8 +200,8 @@ class ImageFile final : public OfflineImage {
 
 Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::path& path,
                                                       ImageAccess access) {
-  auto device = std::make_unique<ImageFile>(TRY(open_file(
-      path, access == ImageAccess::kReadOnly ? FileAccess::kReadOnly : FileAccess::kReadWrite)));
+  auto device = std::make_unique<ImageFile>(
+      TRY(open_file(path, is_read_only(access) ? FileAccess::kReadOnly : FileAccess::kReadWrite)));
   TRY(device->initialize(access));
   return device;
 }

@@ -12,6 +12,7 @@ namespace tandemfs {
 
 enum class ImageAccess : uint8_t {
   kReadOnly,
+  kSnapshot,  // As kReadOnly, for a copy whose owner record names the owner of the original.
   kExclusive,
   kSalvage,  // As kExclusive, but accepts an intent log that is missing or corrupt.
 };

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/local_cluster.h"
+#include "cluster/loop_device.h"
 
 namespace tandemfs {
 namespace {
@@ -89,9 +90,9 @@ class SnapshotTest : public ClusterTest {
     EXPECT_EQ(storage_process.wait_for_exit().exit_code, 0);
   }
 
-  void use_snapshot_program() {
+  void use_snapshot_program(const std::string& script = kSnapshotProgram) {
     const Path program = storage / "program";
-    write_file(program, kSnapshotProgram);
+    write_file(program, script);
     permissions(program, std::filesystem::perms::owner_all);
     options = {"--snapshot-command", fmt::format("{},{}", program.string(), storage.string())};
   }
@@ -211,6 +212,29 @@ TEST_F(SnapshotTest, ProgramCapturesAttachesAndDeletes) {
   check_snapshot("daily", counts);
   EXPECT_TRUE(wait_for_deletion("daily"));
   EXPECT_FALSE(exists(storage / "xfs/capture.daily"));
+}
+
+// The owner record of the capture names another device than the one that holds the capture.
+TEST_F(SnapshotTest, CaptureOnABlockDeviceGivesNoWarning) {
+  run_checked_command(make_tandemfs_command({"cluster", "down", get_directory()}));
+  run_checked_command(
+      make_tandemfs_command({"cluster", "up", get_directory(), "--durability-mode", "group_sync"}));
+  run_checked_command({"truncate", "--size", "2G", storage / "xfs/capture"});
+  std::vector<FileDescriptor> descriptors;
+  const Path device =
+      attach_loop_device(storage / "xfs/capture", /*sector_bytes=*/512, descriptors);
+  use_snapshot_program(fmt::format(R"(#!/bin/sh
+case $2 in
+  capture) exec cp --reflink=always "$1/xfs/volume.img" "$1/xfs/capture" ;;
+  attach) exec ln -s {} "$4" ;;
+esac
+)",
+                                   device.string()));
+  const ProcessResult result = run_snapshot({"create", "daily"});
+  EXPECT_THAT(result.output, StartsWith("daily "));
+  EXPECT_THAT(result.error_output, IsEmpty());
+  EXPECT_THAT(run_checked_command(make_tandemfs_command({"fsck", device})).error_output,
+              HasSubstr("has not been released"));
 }
 
 TEST_F(SnapshotTest, SlowCapturesAreAbandonedAndFenceNobody) {

@@ -64,7 +64,7 @@ Status verify_capture(const Path& snapshot_image, uint64_t boot_id) {
   if (!owner || owner->boot_id != boot_id) {
     return make_error(EINVAL, "the captured image is not the one that block_server serves");
   }
-  TRY(open_image_file(snapshot_image, ImageAccess::kReadOnly));  // Checks the log.
+  TRY(open_image_file(snapshot_image, ImageAccess::kSnapshot));  // Checks the log.
   return {};
 }
 

@@ -76,7 +76,7 @@ Status serve_image_privately(const std::filesystem::path& image,
                              const std::filesystem::path& mount_point,
                              const std::function<void()>& on_mounted) {
   TRY(check_node_privileges());
-  const std::unique_ptr<OfflineImage> device = TRY(open_image_file(image, ImageAccess::kReadOnly));
+  const std::unique_ptr<OfflineImage> device = TRY(open_image_file(image, ImageAccess::kSnapshot));
   const ClusterKey key = generate_cluster_key();
   ClusterConfig cluster{.lock_servers = {Endpoint()}, .clock_mode = ClockMode::kContinuous};
   TRY(assign_free_ports(cluster));
