@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/counter.h"
@@ -82,13 +83,17 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_writes(BlockDevice& devic
   CO_TRY(co_await read_disk_pages(device, std::move(header_addresses)));
 
   Selection selection;
+  std::set<uint64_t> corrupt_header_addresses;
   for (const auto& [address, page] : pages_) {
     if (!tolerates_damage_ && get_required_chunk_kind(page.journal.type) &&
         !layouts_.contains(get_header_address(address))) {
-      co_return make_error(
-          EIO, fmt::format("the chunk header at {:#x} is corrupt, and a journal holds pages of "
-                           "that chunk",
-                           get_header_address(address)));
+      if (needs_chunk_header(page)) {
+        co_return make_error(
+            EIO, fmt::format("the chunk header at {:#x} is corrupt, and a journal holds pages of "
+                             "that chunk",
+                             get_header_address(address)));
+      }
+      corrupt_header_addresses.insert(get_header_address(address));
     }
     if (!is_page_needed(address, page)) {
       continue;
@@ -105,6 +110,9 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_writes(BlockDevice& devic
                            "between that and version {}",
                            address, page.disk.version, page.journal.version));
     }
+  }
+  for (const uint64_t address : corrupt_header_addresses) {
+    spdlog::error("corrupt chunk header at offset {0} ({0:#x}); run tandemfs fsck", address);
   }
   CO_TRY(co_await select_blocks(device, &ReplayPlan::is_block_needed, selection));
   for (auto& [record, addresses] : selection) {
@@ -247,6 +255,14 @@ void ReplayPlan::compare_with_disk(uint64_t address, ByteSpan disk_page) {
   }
 }
 
+// While other nodes run, a valid and older page on the disk proves that the image never went home,
+// so its unit has not been freed. An invalid one may be file data. After a loss of writes, any
+// write of the page, or of an inode's data, could replace what a later user has stored.
+bool ReplayPlan::needs_chunk_header(const PageState& page) const {
+  return is_live_ ? page.disk.version == 0
+                  : page.journal.version > page.disk.version || page.disk.data_epoch != 0;
+}
+
 bool ReplayPlan::is_in_current_use(uint64_t address, const PageState& page) const {
   const ImageSummary& image = page.get_final();
   const auto kind = get_required_chunk_kind(image.type);
@@ -255,7 +271,7 @@ bool ReplayPlan::is_in_current_use(uint64_t address, const PageState& page) cons
   }
   const auto found = layouts_.find(get_header_address(address));
   if (found == layouts_.end()) {
-    return false;
+    return is_live_ && !needs_chunk_header(page);
   }
   const ChunkLayout& layout = found->second;
   const bool is_above_floor = image.version > layout.version_floor;

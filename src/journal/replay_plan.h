@@ -88,6 +88,8 @@ class ReplayPlan {
   void compare_with_disk(uint64_t address, ByteSpan disk_page);
   uint64_t get_header_address(uint64_t unit_address) const;
   Task<Status> read_disk_pages(BlockDevice& device, std::vector<uint64_t> addresses);
+  // Whether the writes for `page` cannot be decided without the header of its chunk.
+  bool needs_chunk_header(const PageState& page) const;
   // Whether the final image of `page` belongs to the current use of its block.
   bool is_in_current_use(uint64_t address, const PageState& page) const;
   bool is_page_needed(uint64_t address, const PageState& page) const;

@@ -334,6 +334,30 @@ TEST_P(ReplayTest, FailsOnACorruptChunkHeaderInsteadOfDroppingItsPages) {
   EXPECT_THAT(crash_and_replay().error().message, HasSubstr("chunk header"));
 }
 
+TEST_P(ReplayTest, NeedsNoChunkHeaderForPagesThatAreAtHome) {
+  commit(*journal, {make_page(page, 2)});
+  store_page(make_page(page, 3));
+  flip_bit(superblock.get_chunk_address(kPageChunk));
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_TRUE(is_at_home(make_page(page, 3)));
+}
+
+TEST_P(ReplayTest, OnlyLiveReplayReplacesAnOlderPageBehindACorruptChunkHeader) {
+  store_page(make_inode(inode, 2, 0));
+  commit_blocks(/*version=*/3, /*block_count=*/1);
+  flip_bit(superblock.get_chunk_address(kInodeChunk));
+  EXPECT_EQ(crash_and_replay().has_value(), GetParam());
+  EXPECT_EQ(is_at_home(make_inode(inode, 2, 0)), !GetParam());
+  EXPECT_EQ(has_block(get_block_address(0), 3), GetParam());
+}
+
+TEST_P(ReplayTest, FullReplayDropsNoDataOfAnInodeBehindACorruptChunkHeader) {
+  commit(*journal, {make_inode(inode, 2, 7)}, {make_data(inode, 7, get_block_address(0), 1)});
+  store_page(make_inode(inode, 2, 7));
+  flip_bit(superblock.get_chunk_address(kInodeChunk));
+  EXPECT_EQ(crash_and_replay().has_value(), GetParam());
+}
+
 TEST_P(ReplayTest, RefusesAnImageAddressedToTheSuperblock) {
   commit(*journal, {make_page(0, 2)});
   EXPECT_THAT(crash_and_replay().error().message, HasSubstr("is malformed"));
