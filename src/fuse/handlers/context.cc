@@ -53,12 +53,14 @@ void MountContext::use_kernel_features(const fuse_init_in& init) {
 }
 
 void MountContext::record_end_of_walk(const Request& request) {
+  entry_cache.record_request(request.get_thread_id());
   rename_guard.record_other_request(request.get_thread_id());
   walk_barrier.leave_directory(request.get_thread_id());
   confirmation_selector.record_end_of_walk(request.get_thread_id());
 }
 
 void MountContext::record_attribute_request(const Request& request) {
+  entry_cache.record_request(request.get_thread_id());
   if (get_inode(request).is_directory) {
     rename_guard.record_permission_check(request.get_thread_id());
   } else {

@@ -26,6 +26,7 @@ Task<Status> prepare_shared_node(MountContext& context, pid_t thread_id, EntryNa
 
 // Every error is EINTR, which unhashes no dentry.
 Task<Status> look_up_for_entry_cache(MountContext& context, Request& request, EntryName entry) {
+  co_await context.entry_cache.wait_for_callers(entry);
   const Credentials root_credentials;
   const Result<Attributes> attributes = co_await context.file_system.lookup(
       root_credentials, context.get_inode(entry.parent), entry.name);
@@ -161,7 +162,7 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
   reply_with_entry(context_, request, reply);
   context_.rename_guard.record_reply(thread_id, reply.nodeid, attributes);
   if (attributes.id.is_directory) {
-    context_.entry_cache.count_lookup(reply.nodeid);
+    context_.entry_cache.count_lookup(thread_id, reply.nodeid);
   }
   co_return {};
 }

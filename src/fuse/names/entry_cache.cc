@@ -25,6 +25,8 @@ constexpr uint32_t kMinRenewalLookupCount = 3;
 // These limit the cost of timeouts that are of no use: one helper for each interval, after a burst.
 constexpr Duration kHelperInterval = 125ms;
 constexpr int kHelperBurstCount = 8;
+// Is reached if a call has ended with its lookup. The waiting helper keeps the mount busy.
+constexpr Duration kMaxCallerWait = 20ms;
 constexpr size_t kMaxCallCount = 32;
 // How long a rename can take from its use of a cached source to the lookup of its target.
 constexpr Duration kGrantRetention = 60s;
@@ -58,7 +60,7 @@ EntryCache::EntryCache(MoveWatcher& watcher, const NodeTable& nodes, const Mount
 
 EntryCache::~EntryCache() { watcher_.remove_entry_cache(*this); }
 
-void EntryCache::count_lookup(NodeId id) {
+void EntryCache::count_lookup(pid_t thread_id, NodeId id) {
   const KernelNode* const node = nodes_.find_node(id);
   if (!on_grant || node == nullptr || node->is_changing_name) {
     return;
@@ -66,14 +68,30 @@ void EntryCache::count_lookup(NodeId id) {
   const TimePoint now = CoarseClock::now();
   if (now >= count_end_time_) {
     lookup_counts_.clear();
+    unapplied_replies_.clear();
     count_end_time_ = now + kCountInterval;
   }
+  unapplied_replies_[thread_id] = id;
   if (const uint32_t count = ++lookup_counts_[id];
       count >= kMinRenewalLookupCount && now >= next_helper_time_ &&
       (!helper_ || helper_->is_finished) && count >= get_min_lookup_count(id, now) &&
       may_grant_timeouts()) {
     start_helper(now);
   }
+}
+
+void EntryCache::record_request(pid_t thread_id) {
+  if (unapplied_replies_.erase(thread_id) != 0) {
+    reply_applied_.notify_all();
+  }
+}
+
+Task<> EntryCache::wait_for_callers(EntryName entry) {
+  const NodeId id = nodes_.find_hashed_directory(entry);
+  const auto is_for_entry = [id](const auto& reply) { return reply.second == id; };
+  co_await reply_applied_.wait_for_condition(
+      [&] { return std::ranges::none_of(unapplied_replies_, is_for_entry); },
+      get_time() + kMaxCallerWait);
 }
 
 uint32_t EntryCache::get_min_lookup_count(NodeId id, TimePoint now) const {

@@ -48,9 +48,14 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
   std::function<void(NodeId)> on_grant;
 
   // Follows the reply to a caller's LOOKUP that has returned the directory `id`.
-  void count_lookup(NodeId id);
+  void count_lookup(pid_t thread_id, NodeId id);
+  // Any further request shows that its thread has applied that reply.
+  void record_request(pid_t thread_id);
 
   bool is_helper(pid_t thread_id) const { return helper_ && helper_->thread_id == thread_id; }
+  // Precedes the helper's lookup. A caller that has the reply for `entry` and waits for a CPU would
+  // end the new timeout as soon as it runs.
+  Task<> wait_for_callers(EntryName entry);
   // Directly precedes the reply to the helper's LOOKUP whose result is `found`. Returns its node,
   // and the timeout. Fails with EINTR, which leaves the dentry unchanged.
   Result<std::pair<NodeId, Duration>> grant_timeout(EntryName entry, const Attributes& found);
@@ -113,7 +118,9 @@ class EntryCache final : DirectoryEntryCache, boost::noncopyable {
   const MoveFollower& follower_;
 
   boost::unordered_flat_map<NodeId, uint32_t> lookup_counts_;
+  boost::unordered_flat_map<pid_t, NodeId> unapplied_replies_;  // Of the counted lookups.
   TimePoint count_end_time_;
+  WaitQueue reply_applied_;
   TimePoint next_helper_time_;
   std::shared_ptr<Helper> helper_;
   boost::unordered_flat_set<NodeId> removed_directories_;
