@@ -36,6 +36,8 @@ struct Target {
 
 // The detail of a kill that the process handled by an orderly exit.
 inline constexpr std::string_view kPlannedStopDetail = "by SIGTERM";
+// The detail of a stop in which the node gave up its admission, and so needed no fence.
+inline constexpr std::string_view kReloadDetail = "by reload";
 
 struct Fault {
   bool is_injected() const { return kind < FaultKind::kFence; }

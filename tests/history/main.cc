@@ -31,6 +31,11 @@ void add_time_option(CLI::App& command, const std::string& name, Time& time,
 void add_workload_options(CLI::App& command, RecorderOptions& options) {
   command.add_option("--threads", options.thread_count, "Threads of each recorder")
       ->check(CLI::Range(1, 64));
+  command
+      .add_option("--writers", options.writer_count,
+                  "Recorders that change shared names; the others observe them")
+      ->default_str("all")
+      ->check(CLI::PositiveNumber);
   command.add_option("--watchers", options.watcher_count, "Cached names that each recorder polls")
       ->check(CLI::Range(0, 64));
   command.add_option("--groups", options.group_count, "Groups of names that all recorders use")
@@ -69,6 +74,8 @@ void add_driver_options(CLI::App& command, DriverOptions& options) {
                   "New directory for the image and the logs (default: temporary, kept on failure)")
       ->check(CLI::NonexistentPath);
   command.add_option("--nodes", options.node_count, "Nodes")->check(CLI::Range(2, 250));
+  command.add_option("--mounts-per-node", options.mount_count, "A recorder uses the first")
+      ->check(CLI::Range(1, 16));
   command.add_option("--lock-servers", options.lock_server_count, "Lock servers")
       ->check(CLI::Range(2, 16));
   command.add_flag("--standby", options.has_standby,
@@ -77,13 +84,21 @@ void add_driver_options(CLI::App& command, DriverOptions& options) {
       ->check(CLI::Range(0.1, 600.0));
   command.add_option("--flush-latency", options.flush_latency, "Passed to the block server");
   command.add_option("--setting", options.settings, "A further line of the configuration file");
+  command
+      .add_option("--initial-image", options.initial_image,
+                  "A cleanly stopped volume to copy, instead of mkfs")
+      ->check(CLI::ExistingFile);
   command.add_option("--size", options.volume_size, "Passed to mkfs");
   command.add_option("--journal-size", options.journal_size, "Passed to mkfs");
   command.add_option("--prefill", options.prefill_count, "Other entries in the delivery directory");
+  command.add_flag("--delivery-load", options.has_delivery_load,
+                   "Also run the benchmark's closed loop on all mounts, and verify it");
   command.add_option("--faults", options.fault_count, "Faults to inject");
   command.add_option("--concurrent-faults", options.max_concurrent_faults, "Most faults at once")
       ->check(CLI::Range(1, 16));
-  command.add_option("--fault-types", options.fault_types, "Comma-separated (default: all)")
+  command
+      .add_option("--fault-types", options.fault_types,
+                  "Comma-separated (default: the twelve basic ones)")
       ->delimiter(',')
       ->check(CLI::IsMember(get_fault_type_names()));
   command

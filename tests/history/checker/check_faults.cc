@@ -46,7 +46,7 @@ class FaultChecker {
   void check_fences_are_observed() {
     const auto requires_fence = [&](const Fault& fault) {
       return fault.kind == FaultKind::kStop && fault.target.role == Target::Role::kNode &&
-             fault.end - fault.start > 2 * options_.fence_delay;
+             fault.detail != kReloadDetail && fault.end - fault.start > 2 * options_.fence_delay;
     };
     const auto fault = std::ranges::find_if(faults_, requires_fence);
     if (fault != faults_.end() &&

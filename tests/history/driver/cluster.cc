@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
@@ -59,13 +60,24 @@ std::vector<Target> list_hosts(const DriverOptions& options) {
 
 Cluster::~Cluster() {
   kill_daemon({Role::kAll});
-  for (uint32_t node = 0; node < options_.node_count; ++node) {
-    ::umount2(get_mount_point(node).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+  for (const std::string& mount_point : list_mount_points()) {
+    ::umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
   }
 }
 
-std::string Cluster::get_mount_point(uint32_t node) const {
-  return options_.directory / "mnt" / std::to_string(node);
+std::string Cluster::get_mount_point(uint32_t node, uint32_t index) const {
+  return options_.directory / "mnt" /
+         (index == 0 ? std::to_string(node) : fmt::format("{}.{}", node, index));
+}
+
+std::vector<std::string> Cluster::list_mount_points() const {
+  std::vector<std::string> mount_points;
+  for (uint32_t node = 0; node < options_.node_count; ++node) {
+    for (uint32_t index = 0; index < options_.mount_count; ++index) {
+      mount_points.push_back(get_mount_point(node, index));
+    }
+  }
+  return mount_points;
 }
 
 std::string Cluster::get_log_path(const std::string& name) const {
@@ -78,8 +90,8 @@ std::vector<Target> Cluster::expand_target(Target target) const {
 
 Status Cluster::create_volume() {
   std::filesystem::create_directories(options_.directory / "log");
-  for (uint32_t node = 0; node < options_.node_count; ++node) {
-    std::filesystem::create_directories(get_mount_point(node));
+  for (const std::string& mount_point : list_mount_points()) {
+    std::filesystem::create_directories(mount_point);
   }
   network_ = TRY(PrivateNetwork::create(list_hosts(options_), get_log_path("network")));
   std::vector<std::string> lock_servers(options_.lock_server_count);
@@ -95,14 +107,23 @@ Status Cluster::create_volume() {
       fmt::join(lock_servers, ", "), std::llround(options_.lease_seconds * 1000),
       options_.flush_latency, fmt::join(options_.settings, "\n"));
   TRY(run_tool({"keygen", options_.directory / "cluster.key"}, 60 * kSecond));
+  TRY(create_image());
+  return options_.has_standby ? attach_loop_devices() : Status();
+}
+
+Status Cluster::create_image() const {
+  if (!options_.initial_image.empty()) {
+    return run_command(
+        {{"cp", "--sparse=always", options_.initial_image, get_image_path()}, get_log_path("cp")},
+        600 * kSecond);
+  }
   std::vector<std::string> mkfs = {"mkfs",    get_image_path(),
                                    "--size",  options_.volume_size,
                                    "--nodes", std::to_string(options_.node_count)};
   if (!options_.journal_size.empty()) {
     mkfs.insert(mkfs.end(), {"--journal-size", options_.journal_size});
   }
-  TRY(run_tool(mkfs, 60 * kSecond));
-  return options_.has_standby ? attach_loop_devices() : Status();
+  return run_tool(mkfs, 60 * kSecond);
 }
 
 Status Cluster::attach_loop_devices() {
@@ -162,9 +183,12 @@ void Cluster::start_daemon(Target target) {
     } else if (host.role == Role::kLockServer) {
       arguments = {"lock-server", "--id", id, "--state-directory", options_.directory};
     } else if (host.role == Role::kNode) {
-      arguments = {"mount", "--id", id, get_mount_point(host.id)};
-      // Fails harmlessly unless an earlier process has left its mount behind.
-      ::umount2(get_mount_point(host.id).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+      arguments = {"mount", "--id", id, "--pid-file", get_host_path(host, ".pid")};
+      for (uint32_t index = 0; index < options_.mount_count; ++index) {
+        arguments.push_back(get_mount_point(host.id, index));
+        // Fails harmlessly unless an earlier process has left its mount behind.
+        ::umount2(arguments.back().c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+      }
     }
     arguments.insert(arguments.begin(), options_.program);
     arguments.insert(arguments.end(), {"--config", get_config_path()});
@@ -202,6 +226,23 @@ void Cluster::signal_daemon(Target target, int signal_number) {
       daemon->second.send_signal(signal_number);
     }
   }
+}
+
+Status Cluster::kill_node_process(Target host) {
+  const std::string path = get_host_path(host, ".pid");
+  pid_t pid = 0;
+  std::ifstream(path) >> pid;
+  if (pid <= 0 || ::getpgid(pid) != daemons_.at(host).get_id()) {
+    return make_error(ESRCH, fmt::format("{} names no process of {}", path, format_target(host)));
+  }
+  ::kill(pid, SIGKILL);
+  expected_errors_.insert({fmt::format("node process {} has died", pid),
+                           fmt::format("process {} was killed by signal 9", pid)});
+  return {};
+}
+
+Command Cluster::make_reload_command(Target host) const {
+  return make_tool_command({"reload", std::to_string(daemons_.at(host).get_id())});
 }
 
 std::map<Target, int> Cluster::reap_exited_daemons() {
@@ -243,7 +284,8 @@ std::vector<std::string> Cluster::find_unexpected_log_lines() const {
     for (std::string line; std::getline(log, line);) {
       if (line.ends_with(kKillMarker) || line.ends_with(kStartMarker)) {
         is_killed = line.ends_with(kKillMarker);
-      } else if (!is_killed && is_unexpected_log_line(line)) {
+      } else if (!is_killed && is_unexpected_log_line(line) &&
+                 !expected_errors_.contains(line.substr(line.find("] ") + 2))) {
         lines.push_back(fmt::format("{}: {}", entry.path().string(), line));
       }
     }
@@ -252,10 +294,10 @@ std::vector<std::string> Cluster::find_unexpected_log_lines() const {
 }
 
 bool Cluster::are_all_nodes_mounted() const {
-  for (uint32_t node = 0; node < options_.node_count; ++node) {
+  for (const std::string& mount_point : list_mount_points()) {
     // With these arguments the kernel sends no request to a daemon that may not answer.
     struct statx attributes{};
-    if (::statx(AT_FDCWD, get_mount_point(node).c_str(), AT_STATX_DONT_SYNC, 0, &attributes) != 0 ||
+    if (::statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) != 0 ||
         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
       return false;
     }
@@ -274,10 +316,14 @@ Status Cluster::stop_daemons() {
   return {};
 }
 
-Status Cluster::run_tool(std::vector<std::string> arguments, Time timeout) const {
+Command Cluster::make_tool_command(std::vector<std::string> arguments) const {
   const std::string log_path = get_log_path(arguments[0]);
   arguments.insert(arguments.begin(), options_.program);
-  return run_command({arguments, log_path, network_->get_namespace(kBlockServer)}, timeout);
+  return {arguments, log_path, network_->get_namespace(kBlockServer)};
+}
+
+Status Cluster::run_tool(std::vector<std::string> arguments, Time timeout) const {
+  return run_command(make_tool_command(std::move(arguments)), timeout);
 }
 
 Status Cluster::run_fsck() const {

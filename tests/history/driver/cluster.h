@@ -23,7 +23,8 @@ class Cluster {
   // Creates the network, the key and the volume. Starts no daemon.
   Status create_volume();
   PrivateNetwork& get_network() { return *network_; }
-  std::string get_mount_point(uint32_t node) const;
+  std::string get_mount_point(uint32_t node, uint32_t index = 0) const;
+  std::vector<std::string> list_mount_points() const;
   std::string get_log_path(const std::string& name) const;
 
   // These three accept the target "all".
@@ -32,6 +33,9 @@ class Cluster {
   // Sends SIGTERM. Until kill_daemon, an exit with code 0 is expected.
   void request_stop(Target host);
   void signal_daemon(Target target, int signal_number);
+  // Sends SIGKILL to the node process only, and not to its supervisor.
+  Status kill_node_process(Target host);
+  Command make_reload_command(Target host) const;
 
   // Returns each daemon that has exited without kill_daemon, with its exit code, and forgets it.
   std::map<Target, int> reap_exited_daemons();
@@ -49,7 +53,8 @@ class Cluster {
   // Stops the nodes, the lock servers and the block server in turn with SIGTERM.
   Status stop_daemons();
 
-  // Runs a subcommand of the program, with the output in the log that is named after it.
+  // A subcommand of the program, with the output in the log that is named after it.
+  Command make_tool_command(std::vector<std::string> arguments) const;
   Status run_tool(std::vector<std::string> arguments, Time timeout) const;
   Status run_fsck() const;
   // Appends the output of `tandemfs status` to its log.
@@ -62,6 +67,7 @@ class Cluster {
   uint64_t read_node_counter(const std::string& name) const;
 
  private:
+  Status create_image() const;
   Status attach_loop_devices();
   // The boot id and the host of each start of a block server.
   std::map<uint64_t, Target> read_boots() const;
@@ -80,6 +86,8 @@ class Cluster {
   // Where the output of each host's most recent process starts in its log.
   std::map<Target, std::streamoff> log_offsets_;
   std::set<Target> stopping_hosts_;
+  // The messages that report the effects of kill_node_process.
+  std::set<std::string> expected_errors_;
 };
 
 }  // namespace tandemfs::history

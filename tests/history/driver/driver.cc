@@ -4,6 +4,8 @@
 
 #include <fstream>
 #include <list>
+#include <map>
+#include <optional>
 
 #include "history/checker/checker.h"
 #include "history/driver/cluster.h"
@@ -19,6 +21,7 @@ using Role = Target::Role;
 
 constexpr Target kAllHosts{Role::kAll};
 constexpr size_t kTailRecordCount = 4096;
+constexpr Time kVerificationTimeout = 600 * kSecond;
 
 bool is_running_rename(const Record& record) {
   return (record.kind == Kind::kDeliver || is_move(record.kind) ||
@@ -56,6 +59,7 @@ class FaultDriver {
     kill_everything();
     check_step("fsck", cluster_.run_fsck());
     if (check_step("progress", start_cluster().and_then([&] { return run_audits(); })) &&
+        check_step("delivery-load", verify_delivery_load()) &&
         check_step("shutdown", cluster_.stop_daemons())) {
       check_step("fsck", cluster_.run_fsck());
     }
@@ -65,6 +69,8 @@ class FaultDriver {
 
  private:
   std::string get_fault_path() const { return options_.directory / "faults.txt"; }
+
+  std::string get_delivery_record_path() const { return options_.directory / "deliveries.record"; }
 
   std::string get_history_path(uint32_t node) const {
     return options_.directory / fmt::format("history-{}.bin", node);
@@ -86,6 +92,7 @@ class FaultDriver {
     Command command{{std::filesystem::read_symlink("/proc/self/exe"), subcommand,
                      "--mount=" + cluster_.get_mount_point(node), "--log=" + get_history_path(node),
                      fmt::format("--id={}", node), fmt::format("--count={}", options_.node_count),
+                     fmt::format("--writers={}", recorder.writer_count),
                      fmt::format("--threads={}", recorder.thread_count),
                      fmt::format("--watchers={}", recorder.watcher_count),
                      fmt::format("--groups={}", recorder.group_count),
@@ -96,6 +103,13 @@ class FaultDriver {
     command.arguments.insert(command.arguments.end(), extra_arguments.begin(),
                              extra_arguments.end());
     return command;
+  }
+
+  Command make_bench_command(std::vector<std::string> arguments) const {
+    arguments.insert(
+        arguments.begin(),
+        {"bench", fmt::format("--mounts={}", fmt::join(cluster_.list_mount_points(), ","))});
+    return cluster_.make_tool_command(std::move(arguments));
   }
 
   // Records each daemon that has exited by itself, and restarts it so that the test can go on.
@@ -145,15 +159,36 @@ class FaultDriver {
     }
     fmt::print(stderr, "creating {} files; progress is in {}\n", options_.prefill_count,
                cluster_.get_log_path("bench"));
-    std::vector<std::string> arguments = {"bench", "--count=1", "--threads=2",
-                                          fmt::format("--directory={}", kRootDirectory),
-                                          fmt::format("--prefill={}", options_.prefill_count)};
-    for (uint32_t node = 0; node < options_.node_count; ++node) {
-      arguments.push_back("--mounts=" + cluster_.get_mount_point(node));
-    }
-    return cluster_.run_tool(
-        arguments,
+    return run_command(
+        make_bench_command({"--count=1", "--threads=2",
+                            fmt::format("--directory={}", kRootDirectory),
+                            fmt::format("--prefill={}", options_.prefill_count)}),
         recovery_timeout_ + static_cast<Time>(options_.prefill_count) * 10 * kMillisecond);
+  }
+
+  void start_delivery_load() {
+    if (options_.has_delivery_load) {
+      delivery_load_.emplace(make_bench_command({"--duration=3600", "--threads=1",
+                                                 "--race-percent=2", "--tolerate-mount-failure",
+                                                 fmt::format("--directory={}", kRootDirectory),
+                                                 "--record=" + get_delivery_record_path()}));
+    }
+  }
+
+  // The benchmark then verifies each acknowledged delivery through another mount.
+  Status stop_delivery_load() {
+    if (!delivery_load_) {
+      return {};
+    }
+    delivery_load_->send_signal(SIGINT);
+    return delivery_load_->wait_for_success(kVerificationTimeout);
+  }
+
+  Status verify_delivery_load() const {
+    return delivery_load_
+               ? run_command(make_bench_command({"--verify=" + get_delivery_record_path()}),
+                             kVerificationTimeout)
+               : Status();
   }
 
   bool has_recent_record(uint32_t node, const std::function<bool(const Record&)>& predicate) const {
@@ -205,8 +240,14 @@ class FaultDriver {
                       fault.follows_unsynced_change ? is_just_returned_change : is_running_rename);
     }
     fault.start = get_wall_time();
-    if (fault.is_planned_stop) {
+    if (fault.variant == FaultVariant::kPlannedStop) {
       cluster_.request_stop(fault.target);
+    } else if (fault.variant == FaultVariant::kProcessKill) {
+      TRY(cluster_.kill_node_process(fault.target));
+    } else if (fault.variant == FaultVariant::kReload) {
+      reloads_.try_emplace(fault.target, cluster_.make_reload_command(fault.target));
+    } else if (fault.variant == FaultVariant::kSlowLink) {
+      TRY(cluster_.get_network().limit_bandwidth(fault.target, fault.link_kilobits_per_second));
     } else if (fault.kind == FaultKind::kKill) {
       cluster_.kill_daemon(fault.target);
     } else if (fault.kind == FaultKind::kStop) {
@@ -216,13 +257,18 @@ class FaultDriver {
   }
 
   Status end_fault(PlannedFault& fault) {
-    if (fault.kind == FaultKind::kKill) {
-      if (fault.is_planned_stop && !cluster_.has_exited(fault.target)) {
+    if (fault.variant == FaultVariant::kReload) {
+      check_step("reload",
+                 reloads_.extract(fault.target).mapped().wait_for_success(recovery_timeout_));
+    } else if (fault.variant == FaultVariant::kSlowLink) {
+      TRY(cluster_.get_network().limit_bandwidth(fault.target, 0));
+    } else if (fault.kind == FaultKind::kKill) {
+      if (fault.variant == FaultVariant::kPlannedStop && !cluster_.has_exited(fault.target)) {
         fault.detail += ", then SIGKILL";
       }
       cluster_.kill_daemon(fault.target);
       cluster_.start_daemon(fault.target);
-    } else if (fault.kind == FaultKind::kStop) {
+    } else if (fault.kind == FaultKind::kStop && fault.variant == FaultVariant::kPlain) {
       cluster_.signal_daemon(fault.target, SIGCONT);
     }
     TRY(cluster_.get_network().unblock_links(fault.blocked_links));
@@ -303,8 +349,10 @@ class FaultDriver {
 
   Status run_load() {
     TRY(start_recorders());
+    start_delivery_load();
     TRY(inject_faults());
     TRY(stop_recorders());
+    check_step("delivery-load", stop_delivery_load());
     check_step("space", wait_for_space());
     // The final kill must find recent changes.
     TRY(start_recorders());
@@ -372,7 +420,9 @@ class FaultDriver {
   const Time recovery_timeout_;
   // Destroyed after the cluster: a recorder cannot exit while a live daemon holds its request.
   std::list<Process> recorders_;
+  std::optional<Process> delivery_load_;
   Cluster cluster_;
+  std::map<Target, Process> reloads_;
   std::ofstream fault_file_;
   uint32_t ended_fault_count_ = 0;
   std::vector<Violation> violations_;

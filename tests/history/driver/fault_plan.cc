@@ -17,23 +17,26 @@ struct FaultType {
   Role role;
   FaultKind kind;
   size_t weight;
-  bool is_planned_stop = false;
+  FaultVariant variant = FaultVariant::kPlain;
 };
 
-constexpr std::array<FaultType, 13> kFaultTypes = {{
+constexpr std::array<FaultType, 16> kFaultTypes = {{
     {"node-kill", Role::kNode, FaultKind::kKill, 7},
     {"node-stop", Role::kNode, FaultKind::kStop, 4},
     {"node-partition", Role::kNode, FaultKind::kPartition, 6},
     {"lock-kill", Role::kLockServer, FaultKind::kKill, 3},
     {"lock-stop", Role::kLockServer, FaultKind::kStop, 2},
     {"lock-partition", Role::kLockServer, FaultKind::kPartition, 3},
-    {"node-term", Role::kNode, FaultKind::kKill, 2, true},
-    {"lock-term", Role::kLockServer, FaultKind::kKill, 2, true},
+    {"node-term", Role::kNode, FaultKind::kKill, 2, FaultVariant::kPlannedStop},
+    {"lock-term", Role::kLockServer, FaultKind::kKill, 2, FaultVariant::kPlannedStop},
     {"block-kill", Role::kBlockServer, FaultKind::kKill, 2},
-    {"block-term", Role::kBlockServer, FaultKind::kKill, 2, true},
+    {"block-term", Role::kBlockServer, FaultKind::kKill, 2, FaultVariant::kPlannedStop},
     {"block-stop", Role::kBlockServer, FaultKind::kStop, 1},
     {"block-partition", Role::kBlockServer, FaultKind::kPartition, 3},
     {"all-kill", Role::kAll, FaultKind::kKill, 1},
+    {"node-process-kill", Role::kNode, FaultKind::kStop, 4, FaultVariant::kProcessKill},
+    {"node-reload", Role::kNode, FaultKind::kStop, 4, FaultVariant::kReload},
+    {"node-slow-link", Role::kNode, FaultKind::kPartition, 4, FaultVariant::kSlowLink},
 }};
 
 class FaultPlanner {
@@ -41,8 +44,9 @@ class FaultPlanner {
   explicit FaultPlanner(const DriverOptions& options)
       : options_(options), hosts_(list_hosts(options)), random_(options.recorder.seed) {
     for (const FaultType& type : kFaultTypes) {
-      const bool is_default = options.has_standby || type.role != Role::kBlockServer ||
-                              type.kind != FaultKind::kPartition;
+      const bool is_default = type.variant <= FaultVariant::kPlannedStop &&
+                              (options.has_standby || type.role != Role::kBlockServer ||
+                               type.kind != FaultKind::kPartition);
       if (options.fault_types.empty() ? is_default
                                       : std::ranges::count(options.fault_types, type.name) > 0) {
         weighted_types_.insert(weighted_types_.end(), type.weight, &type);
@@ -92,7 +96,9 @@ class FaultPlanner {
   }
 
   PlannedFault plan_fault(const FaultType& type, Time start) {
-    const size_t host_count = std::ranges::count(hosts_, type.role, &Target::role);
+    const size_t host_count = type.role == Role::kNode
+                                  ? std::min(options_.node_count, options_.recorder.writer_count)
+                                  : std::ranges::count(hosts_, type.role, &Target::role);
     // Short faults, faults that end about when the lease does, and long ones.
     constexpr std::array<std::pair<double, double>, 4> kLeaseRanges = {
         {{0.02, 0.8}, {0.8, 1.4}, {1.4, 2.5}, {1.4, 3}}};
@@ -102,8 +108,11 @@ class FaultPlanner {
     if (type.role == Role::kBlockServer) {
       fault.target.id = 0;
     }
-    fault.is_planned_stop = type.is_planned_stop;
-    fault.detail = type.is_planned_stop ? kPlannedStopDetail : "";
+    fault.variant = type.variant;
+    if (type.variant != FaultVariant::kPlain) {
+      plan_variant(fault);
+      return fault;
+    }
     // A node that resumes behind a partition has only its own clock to tell that its lease is over.
     const bool is_node_stop = type.kind == FaultKind::kStop && type.role == Role::kNode;
     fault.follows_unsynced_change = is_node_stop && draw_below(3) != 0;
@@ -111,6 +120,21 @@ class FaultPlanner {
       plan_partition(fault);
     }
     return fault;
+  }
+
+  void plan_variant(PlannedFault& fault) {
+    if (fault.variant == FaultVariant::kPlannedStop) {
+      fault.detail = kPlannedStopDetail;
+    } else if (fault.variant == FaultVariant::kSlowLink) {
+      fault.link_kilobits_per_second = 128U << draw_below(7);
+      fault.end += draw_leases(1, 3);
+      fault.detail = fmt::format("limit to {} kbit/s", fault.link_kilobits_per_second);
+    } else {
+      fault.follows_unsynced_change = draw_below(3) == 0;
+      fault.end = fault.start + draw_leases(0.02, 0.8);
+      fault.detail =
+          fault.variant == FaultVariant::kReload ? kReloadDetail : "by SIGKILL of the node process";
+    }
   }
 
   void plan_partition(PlannedFault& fault) {

@@ -28,10 +28,13 @@ class PrivateNetwork {
   // Packets are dropped at the receiver, so the sender gets no error. Calls may nest.
   Status block_links(const std::vector<Link>& links);
   Status unblock_links(const std::vector<Link>& links);
+  // Limits both directions of the host's link, with a queue of 2 s. A rate of 0 removes the limit.
+  // Needs tc.
+  Status limit_bandwidth(Target host, uint32_t kilobits_per_second) const;
 
  private:
   Status add_host(Target host);
-  Status run_ip(int network_namespace, const std::string& arguments) const;
+  Status run_command_line(int network_namespace, const std::string& command_line) const;
   Status update_filters(const std::vector<Link>& changed_links) const;
 
   std::string log_path_;

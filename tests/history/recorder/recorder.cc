@@ -90,11 +90,14 @@ void run_threads(LogWriter& log, const std::vector<WorkloadThread>& threads, uin
 std::vector<WorkloadThread> list_unlocked_threads(const RecorderOptions& options) {
   using Random = std::mt19937_64;
   const uint64_t group_count = options.group_count;
+  const bool is_writer = options.id < options.writer_count;
+  const auto run_step = is_writer ? run_random_step : run_observer_step;
   std::vector<WorkloadThread> threads(
       options.thread_count,
       {options.steps_per_second / options.thread_count,
-       [=](Client& client, Random& random) { run_random_step(client, random, group_count); }});
-  threads.insert(threads.end(), 2, {options.steps_per_second / 4, run_unsynced_step});
+       [=](Client& client, Random& random) { run_step(client, random, group_count); }});
+  threads.insert(threads.end(), is_writer ? 2 : 0,
+                 {options.steps_per_second / 4, run_unsynced_step});
   for (uint32_t index = 0; index < options.watcher_count; ++index) {
     const auto watcher = std::make_shared<NameWatcher>();
     for (const double rate : NameWatcher::kPollsPerSecond) {
@@ -109,9 +112,9 @@ std::vector<WorkloadThread> list_unlocked_threads(const RecorderOptions& options
     threads.push_back(
         {kListingsPerSecond, [](Client& client, Random&) { client.list_tokens({}); }});
   }
-  threads.push_back({TreeWatcher::kPollsPerSecond,
+  threads.push_back({is_writer ? TreeWatcher::kPollsPerSecond : options.steps_per_second / 4,
                      std::bind_front(&TreeWatcher::poll_path, std::make_shared<TreeWatcher>())});
-  if (options.id < kMaxRacingRecorderCount) {
+  if (is_writer && options.id < kMaxRacingRecorderCount) {
     threads.push_back({threads.front().steps_per_second, [](Client& client, Random& random) {
                          run_racing_rename(client, random);
                          run_polled_burst(client);

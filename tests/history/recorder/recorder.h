@@ -13,6 +13,8 @@ struct RecorderOptions {
   // Equals the id of the node that serves `mount`.
   uint32_t id = 0;
   uint32_t count = 1;
+  // A recorder whose id is not below this changes no shared name, register or directory.
+  uint32_t writer_count = UINT32_MAX;
   uint32_t thread_count = 3;
   uint32_t watcher_count = 2;
   uint64_t group_count = 128;

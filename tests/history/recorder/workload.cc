@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <span>
 #include <thread>
 
 namespace tandemfs::history {
@@ -55,8 +56,7 @@ class RandomStep {
         other_name_((name_ + 1 + draw_below(kNamesPerGroup - 1)) % kNamesPerGroup) {}
 
   void run_step() {
-    using Action = void (RandomStep::*)();
-    static constexpr std::array<std::pair<uint64_t, Action>, 11> kActionsPerMille = {{
+    static constexpr std::array<WeightedAction, 11> kActionsPerMille = {{
         {310, &RandomStep::read_name},
         {20, &RandomStep::append_entry},
         {120, &RandomStep::read_both_names},
@@ -69,8 +69,27 @@ class RandomStep {
         {80, &RandomStep::poll_directory},
         {10, &RandomStep::change_polled_directory},
     }};
+    run_action(kActionsPerMille);
+  }
+
+  void run_observer_step() {
+    static constexpr std::array<WeightedAction, 6> kActionsPerMille = {{
+        {440, &RandomStep::read_name},
+        {200, &RandomStep::read_both_names},
+        {100, &RandomStep::deliver_to_own_name},
+        {10, &RandomStep::list_tokens},
+        {100, &RandomStep::poll_directory},
+        {150, &RandomStep::get_register},
+    }};
+    run_action(kActionsPerMille);
+  }
+
+ private:
+  using WeightedAction = std::pair<uint64_t, void (RandomStep::*)()>;
+
+  void run_action(std::span<const WeightedAction> actions_per_mille) {
     uint64_t draw = draw_below(1000);
-    for (const auto& [weight, action] : kActionsPerMille) {
+    for (const auto& [weight, action] : actions_per_mille) {
       if (draw < weight) {
         (this->*action)();
         return;
@@ -79,7 +98,6 @@ class RandomStep {
     }
   }
 
- private:
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
   bool draw_percent(uint64_t percent) { return draw_below(100) < percent; }
 
@@ -122,6 +140,9 @@ class RandomStep {
 
   void unlink_name() { client_.unlink_name(group_, name_, draw_percent(30)); }
   void append_entry() { client_.append_entry(draw_below(kAppendLogCount), true); }
+
+  void get_register() { client_.get_register(draw_below(kRegisterCount)); }
+  void list_tokens() { client_.list_tokens({0, draw_below(8), draw_below(kTokenCount)}); }
 
   void rename_tokens() {
     // Every node tries to claim token 0.
@@ -175,6 +196,10 @@ class RandomStep {
 
 void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count) {
   RandomStep(client, random, group_count).run_step();
+}
+
+void run_observer_step(Client& client, std::mt19937_64& random, uint64_t group_count) {
+  RandomStep(client, random, group_count).run_observer_step();
 }
 
 void run_unsynced_step(Client& client, std::mt19937_64& random) {

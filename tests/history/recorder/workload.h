@@ -15,6 +15,9 @@ inline constexpr uint64_t kHotGroupCount = 6;
 // Runs one randomly chosen step, such as a delivery or a listing followed by renames.
 void run_random_step(Client& client, std::mt19937_64& random, uint64_t group_count);
 
+// Reads a shared name, a register or a directory, or delivers to a name of its own.
+void run_observer_step(Client& client, std::mt19937_64& random, uint64_t group_count);
+
 // Sets or gets a register, or appends to a log without fsync or stats it.
 void run_unsynced_step(Client& client, std::mt19937_64& random);
 
