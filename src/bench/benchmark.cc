@@ -41,6 +41,13 @@ Status validate_options(const BenchOptions& options) {
   if (workload.has_many_mailboxes() && options.prefill_count > 0) {
     return make_error(EINVAL, "--layout spread and maildirs exclude --prefill");
   }
+  if (options.uses_directory_descriptors &&
+      (workload.has_many_mailboxes() || workload.deliver_by_link ||
+       options.method != Method::kPosix)) {
+    return make_error(EINVAL,
+                      "--directory-descriptors excludes --layout spread and maildirs, --link and "
+                      "--method put");
+  }
   const GroupOptions& group = options.group;
   if (group.index >= group.size || group.name.find('/') != std::string::npos ||
       (options.delivery_count != 0 && options.delivery_count < group.size)) {

@@ -108,6 +108,8 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
       .add_option("--unmeasured-mounts", options.unmeasured_mounts,
                   "Those of --mounts whose deliveries are verified, not measured")
       ->delimiter(',');
+  command.add_flag("--directory-descriptors", options.uses_directory_descriptors,
+                   "Another workload: openat and renameat relative to open tmp/ and new/");
   command.add_flag("--no-fsync", options.skip_fsync, "Do not fsync a message before its rename");
   command.add_flag("--fsync-directory", options.fsync_directory, "Fsync new/ after each rename");
 }

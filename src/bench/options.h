@@ -77,6 +77,7 @@ struct BenchOptions {
   // So does this: the deliveries that each mount starts after the warm-up.
   uint64_t mount_delivery_count = 0;
   bool reports_mounts = false;
+  bool uses_directory_descriptors = false;
   bool skip_fsync = false;
   bool fsync_directory = false;
   bool consumers_rename = false;

@@ -8,6 +8,11 @@
 #include <memory>
 
 namespace tandemfs::bench {
+namespace {
+
+const char* get_last_component(const std::string& path) { return &path[path.rfind('/') + 1]; }
+
+}  // namespace
 
 Status check_call(ssize_t return_value, std::string_view call, std::string_view path) {
   if (return_value >= 0) {
@@ -21,6 +26,13 @@ Status check_call(ssize_t return_value, std::string_view call, std::string_view 
 Result<File> File::open(std::string path, int flags) {
   const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0644);
   TRY(check_call(descriptor, "open", path));
+  return File(descriptor, std::move(path));
+}
+
+Result<File> File::open_in(const File& directory, std::string path, int flags) {
+  const int descriptor =
+      ::openat(directory.descriptor_, get_last_component(path), flags | O_CLOEXEC, 0644);
+  TRY(check_call(descriptor, "openat", path));
   return File(descriptor, std::move(path));
 }
 
@@ -64,6 +76,13 @@ Status sync_directory(const std::string& path) {
 
 Status rename_file(const std::string& source, const std::string& target) {
   return check_call(::rename(source.c_str(), target.c_str()), "rename", source);
+}
+
+Status rename_between(const File& source_directory, const std::string& source,
+                      const File& target_directory, const std::string& target) {
+  return check_call(::renameat(source_directory.get_descriptor(), get_last_component(source),
+                               target_directory.get_descriptor(), get_last_component(target)),
+                    "renameat", source);
 }
 
 Status link_file(const std::string& source, const std::string& target) {

@@ -30,6 +30,8 @@ inline Status ignore_error(Status status, int code) {
 class File {
  public:
   static Result<File> open(std::string path, int flags);
+  // Opens the last component of `path` in `directory`.
+  static Result<File> open_in(const File& directory, std::string path, int flags);
   File(File&& other) noexcept
       : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
   File& operator=(File&&) = delete;
@@ -52,6 +54,9 @@ class File {
 Result<ByteSpan> read_file(const std::string& path, Bytes& buffer);
 Status sync_directory(const std::string& path);
 Status rename_file(const std::string& source, const std::string& target);
+// Passes only the last component of `source` and of `target` to the kernel.
+Status rename_between(const File& source_directory, const std::string& source,
+                      const File& target_directory, const std::string& target);
 Status link_file(const std::string& source, const std::string& target);
 Status unlink_file(const std::string& path);
 // Succeeds if the directory exists.

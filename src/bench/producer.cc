@@ -15,6 +15,10 @@ void raise_maximum(std::atomic<int64_t>& maximum, int64_t value) {
   }
 }
 
+Result<File> open_parent(const std::string& path) {
+  return File::open(path.substr(0, path.rfind('/') + 1), O_PATH);
+}
+
 class Producer {
  public:
   Producer(RunState& state, size_t mount_index, const Schedule& schedule)
@@ -50,6 +54,11 @@ class Producer {
   }
 
  private:
+  struct Directories {
+    File temporary;
+    File delivered;
+  };
+
   // In the open loop, evenly spaced start times are assigned to the mounts round-robin.
   Clock::time_point take_scheduled_time() {
     if (options_.rate == 0) {
@@ -104,7 +113,14 @@ class Producer {
   Result<Delivery::Flag> write_message(uint64_t id, const std::string& delivered_path,
                                        ByteSpan body) {
     const std::string temporary_path = state_.workload.get_temporary_path(id);
-    File file = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
+    if (options_.uses_directory_descriptors && !directories_) {
+      File temporary = TRY(open_parent(temporary_path));
+      File delivered = TRY(open_parent(delivered_path));
+      directories_.emplace(Directories{std::move(temporary), std::move(delivered)});
+    }
+    constexpr int kFlags = O_WRONLY | O_CREAT | O_EXCL;
+    File file = TRY(directories_ ? File::open_in(directories_->temporary, temporary_path, kFlags)
+                                 : File::open(temporary_path, kFlags));
     finish_step(Step::kCreate);
     TRY(file.write_all(body));
     finish_step(Step::kWrite);
@@ -118,6 +134,9 @@ class Producer {
     if (options_.workload.deliver_by_link) {
       outcome = TRY(convert_to_outcome(id, link_file(temporary_path, delivered_path)));
       TRY(unlink_file(temporary_path));
+    } else if (directories_) {
+      TRY(rename_between(directories_->temporary, temporary_path, directories_->delivered,
+                         delivered_path));
     } else {
       TRY(rename_file(temporary_path, delivered_path));
     }
@@ -129,8 +148,7 @@ class Producer {
   Result<Delivery::Flag> put_message(uint64_t id, const std::string& delivered_path,
                                      ByteSpan body) {
     constexpr mode_t kMode = 0600;  // As of mail.
-    const size_t name_offset = delivered_path.rfind('/') + 1;
-    const char* const name = &delivered_path[name_offset];
+    const char* const name = &delivered_path[delivered_path.rfind('/') + 1];
     const unsigned flags = options_.workload.deliver_by_link ? TANDEMFS_NOREPLACE : 0;
     Status status;
     if (channel_) {
@@ -138,7 +156,7 @@ class Producer {
           tandemfs_channel_put(channel_.get(), name, body.data(), body.size(), kMode, flags),
           "tandemfs_channel_put", delivered_path);
     } else {
-      const File directory = TRY(File::open(delivered_path.substr(0, name_offset), O_PATH));
+      const File directory = TRY(open_parent(delivered_path));
       status = check_call(
           tandemfs_put(directory.get_descriptor(), name, body.data(), body.size(), kMode, flags),
           "tandemfs_put", delivered_path);
@@ -199,6 +217,7 @@ class Producer {
   const Schedule schedule_;
   const bool is_measured_;
   Bytes buffer_;
+  std::optional<Directories> directories_;  // With uses_directory_descriptors.
   std::unique_ptr<tandemfs_channel, void (*)(tandemfs_channel*)> channel_{nullptr,
                                                                           tandemfs_close_channel};
   std::optional<ThreadTimes> initial_times_;  // At the end of the first measured delivery.

@@ -43,6 +43,7 @@ std::string format_load(const LoadReport& load) {
 void collect_counts(const RunState& state, Report& report) {
   const Counters& counters = state.get_counters();
   report.directory = state.options.workload.directory;
+  report.uses_directory_descriptors = state.options.uses_directory_descriptors;
   report.acknowledged_count = counters.acknowledged_count;
   report.unknown_count = std::ranges::count_if(
       state.deliveries.first(state.get_started_count()), [](const Delivery& delivery) {
@@ -67,6 +68,9 @@ void collect_counts(const RunState& state, Report& report) {
 
 std::string format_as_text(const Report& report) {
   std::string text = fmt::format("directory      {}\n", report.directory);
+  if (report.uses_directory_descriptors) {
+    text += "workload       openat and renameat with directory descriptors\n";
+  }
   if (report.load) {
     text += format_load(*report.load);
   }
@@ -103,6 +107,9 @@ std::string format_as_json(const Report& report) {
                                  {"failed_mounts", report.failed_mounts},
                                  {"errors", report.errors},
                                  {"mismatches", report.mismatches}};
+  if (report.uses_directory_descriptors) {
+    json["directory_descriptors"] = true;
+  }
   if (const auto& load = report.load) {
     json.update({{"seconds", load->seconds},
                  {"deliveries", load->delivery_count},

@@ -58,6 +58,7 @@ struct Report {
   bool is_successful() const { return errors.empty() && mismatches.empty(); }
 
   std::string directory;
+  bool uses_directory_descriptors = false;
   // Absent with --verify.
   std::optional<LoadReport> load;
   uint64_t acknowledged_count = 0;

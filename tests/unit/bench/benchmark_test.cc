@@ -89,6 +89,16 @@ TEST_F(Benchmark, UnmeasuredMountsAreVerifiedButNotMeasured) {
   EXPECT_EQ(run_benchmark(options).error().code, EINVAL);
 }
 
+TEST_F(Benchmark, DeliveriesWithDirectoryDescriptorsAreVerifiedAndLabelled) {
+  options.uses_directory_descriptors = true;
+  const Report report = run_successfully();
+  EXPECT_EQ(report.verified_count, options.delivery_count);
+  EXPECT_NE(format_as_text(report).find("directory descriptors"), std::string::npos);
+  EXPECT_NE(format_as_json(report).find("directory_descriptors"), std::string::npos);
+  options.workload.layout = Layout::kSpread;
+  EXPECT_EQ(run_benchmark(options).error().code, EINVAL);
+}
+
 TEST_F(Benchmark, MaildirsArePrivateAndBelowTheirDomain) {
   options.workload.layout = Layout::kMaildirs;
   options.workload.mailbox_count = 1;
