@@ -63,8 +63,14 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
   command.add_option(
       "--mounts-per-host", options.mounts_per_host,
       "Put a different host name in the file names of each group of this many --mounts");
-  command.add_option("--cpus", options.cpus, "For each of --mounts, the CPU that runs its threads")
-      ->delimiter(',');
+  auto* cpus =
+      command
+          .add_option("--cpus", options.cpus, "For each of --mounts, the CPU that runs its threads")
+          ->delimiter(',');
+  command
+      .add_flag("--process-per-cpu", options.has_process_per_cpu,
+                "Run the threads of all mounts with the same CPU in one process")
+      ->needs(cpus);
   auto* consumers =
       command
           .add_option("--consumers", options.consumers_per_mount,

@@ -62,6 +62,9 @@ struct BenchOptions {
   std::vector<std::string> unmeasured_mounts;
   // Empty, or for each of `mounts` the CPU that runs its threads.
   std::vector<uint32_t> cpus;
+  // Saves the address space switches between the mounts of one CPU. It is off because it is part
+  // of a set-up: use it where one CPU runs the load of many nodes. See journal/address-spaces.md.
+  bool has_process_per_cpu = false;
   uint32_t threads_per_mount = 4;
   uint32_t mounts_per_host = 0;  // 0: all names have one host name.
   uint32_t consumers_per_mount = 0;

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <map>
 #include <thread>
 
 #include "bench/posix.h"
@@ -22,25 +23,41 @@ Status bind_to_cpu(uint32_t cpu) {
                     std::to_string(cpu));
 }
 
-[[noreturn]] void run_mount_process(RunState& state, size_t mount_index, size_t thread_count,
-                                    const Worker& worker) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  // The working directory pins this mount: after its daemon dies, calls fail with ENOTCONN even if
-  // the mount point has been detached or mounted again.
-  const std::string& mount = state.options.mounts[mount_index];
-  Status status = check_call(::chdir(mount.c_str()), "chdir", mount);
-  if (status && !state.options.cpus.empty()) {
-    status = bind_to_cpu(state.options.cpus[mount_index]);
+// The working directory pins this mount: after its daemon dies, calls fail with ENOTCONN even if
+// the mount point has been detached or mounted again.
+Status enter_mount(const BenchOptions& options, size_t mount_index) {
+  const std::string& mount = options.mounts[mount_index];
+  if (options.has_process_per_cpu) {
+    // Gives this thread, and those that it starts, their own working directory.
+    TRY(check_call(::unshare(CLONE_FS), "unshare for", mount));
   }
-  if (!state.report_status(mount_index, status)) {
+  TRY(check_call(::chdir(mount.c_str()), "chdir", mount));
+  return options.cpus.empty() ? Status() : bind_to_cpu(options.cpus[mount_index]);
+}
+
+void run_mount_threads(RunState& state, size_t mount_index, size_t thread_count,
+                       const Worker& worker) {
+  if (!state.report_status(mount_index, enter_mount(state.options, mount_index))) {
     state.mounts[mount_index].has_failed = true;
   }
-  {
+  std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
+  for (size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
+    threads.emplace_back(worker, mount_index, thread_index);
+  }
+}
+
+[[noreturn]] void run_process(RunState& state, const std::vector<size_t>& mount_indexes,
+                              size_t thread_count, const Worker& worker) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (state.options.has_process_per_cpu) {
     std::vector<std::jthread> threads;
-    threads.reserve(thread_count);
-    for (size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
-      threads.emplace_back(worker, mount_index, thread_index);
+    threads.reserve(mount_indexes.size());
+    for (const size_t mount_index : mount_indexes) {
+      threads.emplace_back(run_mount_threads, std::ref(state), mount_index, thread_count, worker);
     }
+  } else {
+    run_mount_threads(state, mount_indexes.front(), thread_count, worker);
   }
   ::_exit(0);
 }
@@ -51,12 +68,17 @@ Status run_on_mounts(RunState& state, const std::vector<size_t>& mount_indexes, 
                      const Worker& worker, const std::function<void()>& poll) {
   Status status;
   std::vector<pid_t> children;
-  for (const size_t mount_index : mount_indexes) {
+  std::map<size_t, std::vector<size_t>> mounts_by_process;
+  for (const size_t index : mount_indexes) {
+    mounts_by_process[state.options.has_process_per_cpu ? state.options.cpus[index] : index]
+        .push_back(index);
+  }
+  for (const auto& [key, indexes] : mounts_by_process) {
     const pid_t child = ::fork();
     if (child == 0) {
-      run_mount_process(state, mount_index, thread_count, worker);
+      run_process(state, indexes, thread_count, worker);
     }
-    status = check_call(child, "fork for", state.options.mounts[mount_index]);
+    status = check_call(child, "fork for", state.options.mounts[indexes.front()]);
     if (!status) {
       break;
     }

@@ -11,9 +11,10 @@ namespace tandemfs::bench {
 
 using Worker = std::function<void(size_t mount_index, size_t thread_index)>;
 
-// Forks one process for each of `mount_indexes`, with the mount as its working directory, and runs
-// `worker` there on `thread_count` threads. Separate processes keep the descriptor table and the
-// address space locks uncontended. Calls `poll` about every 10 ms until all have exited.
+// Runs `worker` on `thread_count` threads for each of `mount_indexes`, with the mount as their
+// working directory. Each mount, or with has_process_per_cpu each CPU, has its own process, which
+// keeps the descriptor table and the address space locks uncontended. Calls `poll` about every 10
+// ms until all have exited.
 Status run_on_mounts(RunState& state, const std::vector<size_t>& mount_indexes, size_t thread_count,
                      const Worker& worker, const std::function<void()>& poll);
 

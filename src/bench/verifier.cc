@@ -30,6 +30,7 @@ class Verifier {
         is_mailbox_used_(workload_.get_mailbox_count()) {
     for (uint64_t id = 0; id < started_count_; ++id) {
       is_mailbox_used_[workload_.get_mailbox(id)] = true;
+      acknowledged_count_ += state.deliveries[id].has_flag(Delivery::kAcknowledged) ? 1 : 0;
       if (workload_.is_raced(id)) {
         add_delivery(raced_names_[workload_.get_name_id(id)], id);
       }
@@ -40,15 +41,19 @@ class Verifier {
   Status verify_all() {
     Counters& counters = state_.get_counters();
     counters.verified_count = 0;
-    std::atomic<uint64_t> next_id = 0;  // Each forked process has its own copy.
+    std::vector<std::atomic<uint64_t>> next_ids(state_.options.mounts.size());
     TRY(run_on_mounts(
         state_, live_mounts_, state_.options.threads_per_mount,
-        [&](size_t mount_index, size_t) { verify_share(mount_index, next_id); },
+        [&](size_t mount_index, size_t) { verify_share(mount_index, next_ids[mount_index]); },
         create_progress_printer(state_, "verify", counters.verified_count,
                                 counters.acknowledged_count)));
     if (std::ranges::any_of(live_mounts_,
                             [&](size_t index) { return state_.mounts[index].has_failed.load(); })) {
       return make_error(ENOTCONN, "a mount failed during verification");
+    }
+    if (counters.failure_count == 0 && counters.verified_count != acknowledged_count_) {
+      return make_error(EIO, fmt::format("verified {} of {} acknowledged deliveries",
+                                         counters.verified_count.load(), acknowledged_count_));
     }
     return distribute_items(state_, live_mounts_, "list tmp", workload_.get_mailbox_count(),
                             [&](size_t mount_index, uint64_t mailbox) {
@@ -173,6 +178,7 @@ class Verifier {
   const std::vector<bool>& was_mount_lost_;
   const std::vector<size_t> live_mounts_;
   const uint64_t started_count_;
+  uint64_t acknowledged_count_ = 0;
   std::vector<bool> is_mailbox_used_;
   std::unordered_map<uint64_t, NameSummary> raced_names_;
 };

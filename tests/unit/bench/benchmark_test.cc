@@ -5,8 +5,11 @@
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "bench/message.h"
+#include "bench/phase.h"
+#include "bench/posix.h"
 #include "bench/record_file.h"
 #include "bench/verifier.h"
 
@@ -97,6 +100,29 @@ TEST_F(Benchmark, DeliveriesWithDirectoryDescriptorsAreVerifiedAndLabelled) {
   EXPECT_NE(format_as_json(report).find("directory_descriptors"), std::string::npos);
   options.workload.layout = Layout::kSpread;
   EXPECT_EQ(run_benchmark(options).error().code, EINVAL);
+}
+
+TEST_F(Benchmark, MountsOfOneProcessKeepTheirWorkingDirectories) {
+  options.cpus.assign(options.mounts.size(), sched_getcpu());
+  options.has_process_per_cpu = true;
+  EXPECT_EQ(run_successfully().verified_count, options.delivery_count);
+  options.mounts = {root / "first", root / "second"};
+  options.cpus.resize(2);
+  std::ranges::for_each(options.mounts, [](const auto& path) { fs::create_directory(path); });
+  RunState state(options);
+  std::atomic<uint64_t>& started_count = state.get_counters().next_item;
+  const auto create_file = [&](size_t mount_index, size_t /*thread_index*/) {
+    for (++started_count; started_count < 2;) {
+      std::this_thread::yield();
+    }
+    state.report_status(
+        mount_index,
+        File::open(std::to_string(getpid()), O_WRONLY | O_CREAT).map([](const File&) {}));
+  };
+  ASSERT_TRUE(run_on_mounts(state, {0, 1}, 1, create_file, [] {}));
+  ASSERT_FALSE(fs::is_empty(root / "first"));
+  EXPECT_TRUE(
+      fs::exists(root / "second" / fs::directory_iterator(root / "first")->path().filename()));
 }
 
 TEST_F(Benchmark, MaildirsArePrivateAndBelowTheirDomain) {
