@@ -22,10 +22,9 @@ size_t hash_value(const EntryName& entry) {
   return compute_checksum(as_byte_span(entry.name), entry.parent);
 }
 
-NodeTable::NodeTable(InodeId root, NodeId first_id)
-    : root_(&*nodes_.insert({.id = kRootNodeId, .inode = root}).first),
-      last_found_node_(root_),
-      next_id_(first_id) {}
+NodeTable::NodeTable(InodeId root, NodeId first_id) : next_id_(first_id) {
+  nodes_.insert({.id = kRootNodeId, .inode = root});
+}
 
 void NodeTable::restore_nodes(std::span<const KernelNode> nodes, NodeId next_id) {
   next_id_ = next_id;
@@ -38,7 +37,7 @@ void NodeTable::restore_nodes(std::span<const KernelNode> nodes, NodeId next_id)
     nodes_.insert(node);
   }
   for (const KernelNode& node : nodes) {
-    adjust_child_count(node.parent, 1);
+    adjust_child_count(node.parent, node.inode, 1);
   }
 }
 
@@ -47,7 +46,8 @@ const KernelNode* NodeTable::search_node(NodeId id) const {
   if (node == nodes_.end()) {
     return nullptr;
   }
-  return last_found_node_ = &*node;
+  recent_nodes_[id % recent_nodes_.size()] = {id, &*node};
+  return &*node;
 }
 
 const KernelNode* NodeTable::find_oldest_node(InodeId inode, auto predicate) const {
@@ -159,7 +159,7 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, Reuse re
     existing->is_unhashed = false;
     return *existing;
   }
-  adjust_child_count(entry.parent, 1);
+  adjust_child_count(entry.parent, inode, 1);
   const KernelNode& node = *nodes_
                                 .insert({.id = next_id_++,
                                          .inode = inode,
@@ -187,9 +187,9 @@ void NodeTable::forget_lookups(NodeId id, uint64_t count) {
   node.lookup_count -= count;
   if (node.lookup_count == 0 && id != kRootNodeId) {
     removed_node_count.add();
-    adjust_child_count(node.parent, -1);
+    adjust_child_count(node.parent, node.inode, -1);
     other_entries_.erase(id);
-    last_found_node_ = root_;
+    recent_nodes_[id % recent_nodes_.size()] = {};
     nodes_.erase(nodes_.iterator_to(node));
   }
 }
@@ -207,6 +207,11 @@ bool NodeTable::has_hashed_dentry(EntryName entry) const {
 }
 
 NodeId NodeTable::find_hashed_directory(EntryName entry) const {
+  // A delivery asks about 13 times, in directories that have only files.
+  if (const KernelNode* const parent = find_node(entry.parent);
+      parent != nullptr && parent->subdirectory_count == 0) {
+    return 0;
+  }
   const auto [begin, end] = nodes_.get<ByName>().equal_range(entry);
   const auto found = std::find_if(begin, end, [](const KernelNode& node) {
     return node.inode.is_directory && node.is_hashed();
@@ -325,9 +330,10 @@ NodeIds NodeTable::find_affected_nodes(EntryName entry, std::span<const NodeId> 
 
 void NodeTable::set_entry_names(const NodeIds& ids, EntryName entry) {
   for (const NodeId id : ids) {
-    adjust_child_count(get_node(id).parent, -1);
-    adjust_child_count(entry.parent, 1);
-    nodes_.modify(nodes_.iterator_to(get_node(id)), [&](KernelNode& node) {
+    const KernelNode& renamed = get_node(id);
+    adjust_child_count(renamed.parent, renamed.inode, -1);
+    adjust_child_count(entry.parent, renamed.inode, 1);
+    nodes_.modify(nodes_.iterator_to(renamed), [&](KernelNode& node) {
       if (node.inode.is_directory && entry.parent != 0 && entry != node.get_entry_name()) {
         former_names_.push_front({id, node.parent, node.name, Clock::now()});
       }
@@ -343,15 +349,16 @@ void NodeTable::set_entry_names(const NodeIds& ids, EntryName entry) {
       node.name = entry.name;
     });
     if (on_node_named) {
-      on_node_named(get_node(id));
+      on_node_named(renamed);
     }
   }
 }
 
-void NodeTable::adjust_child_count(NodeId parent, int difference) {
+void NodeTable::adjust_child_count(NodeId parent, InodeId child, int difference) {
   // The kernel may forget a directory before its children.
   if (const KernelNode* node = find_node(parent)) {
     node->child_count += difference;
+    node->subdirectory_count += child.is_directory ? difference : 0;
   }
 }
 

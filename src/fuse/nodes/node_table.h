@@ -12,6 +12,7 @@
 // local rename or unlink, whichever inodes that operation found on the volume, and when
 // DentryMover moves one.
 
+#include <array>
 #include <bit>
 #include <boost/circular_buffer.hpp>
 #include <boost/container/flat_map.hpp>
@@ -74,10 +75,11 @@ struct KernelNode {
   // W_OK or X_OK for each handle that has one (execution_conflict.h).
   mutable boost::container::small_flat_map<uint64_t, int, 1> access_masks;
   mutable uint32_t child_count = 0;
-  mutable bool is_superseded = false;     // The latest lookup of its name returned another node.
-  mutable bool is_retired = false;        // No lookup returns it again.
-  mutable bool is_unhashed = false;       // The kernel may have dropped its name since.
-  mutable bool is_changing_name = false;  // Its RENAME or RMDIR is unanswered.
+  mutable uint32_t subdirectory_count = 0;  // Of those children.
+  mutable bool is_superseded = false;       // The latest lookup of its name returned another node.
+  mutable bool is_retired = false;          // No lookup returns it again.
+  mutable bool is_unhashed = false;         // The kernel may have dropped its name since.
+  mutable bool is_changing_name = false;    // Its RENAME or RMDIR is unanswered.
   mutable bool has_refreshed_link_count = false;  // By CacheInvalidator, after the last unlink.
 
   EntryName get_entry_name() const { return {parent, name}; }
@@ -108,7 +110,8 @@ class NodeTable : boost::noncopyable {
 
   // Returns null for a node that the kernel has forgotten.
   const KernelNode* find_node(NodeId id) const {
-    return last_found_node_->id == id ? last_found_node_ : search_node(id);
+    const RecentNode& recent = recent_nodes_[id % recent_nodes_.size()];
+    return recent.id == id ? recent.node : search_node(id);
   }
   // Returns the node that a lookup of `entry` which finds `inode` would reuse, or null.
   const KernelNode* find_node(EntryName entry, InodeId inode) const;
@@ -202,6 +205,11 @@ class NodeTable : boost::noncopyable {
     pid_t renaming_thread_id = 0;
   };
 
+  struct RecentNode {
+    NodeId id = 0;  // No node has the ID 0.
+    const KernelNode* node = nullptr;
+  };
+
   const KernelNode* search_node(NodeId id) const;
   // Returns the node of `inode` with the lowest ID for which `predicate` is true, or null.
   const KernelNode* find_oldest_node(InodeId inode, auto predicate) const;
@@ -209,12 +217,11 @@ class NodeTable : boost::noncopyable {
   void share_node(const KernelNode& node, EntryName entry);
   NodeIds find_affected_nodes(EntryName entry, std::span<const NodeId> excluded) const;
   void set_entry_names(const NodeIds& ids, EntryName entry);
-  void adjust_child_count(NodeId parent, int difference);
+  void adjust_child_count(NodeId parent, InodeId child, int difference);
 
   boost::multi_index_container<KernelNode, Indexes> nodes_;
-  // A request asks for its own node many times.
-  const KernelNode* root_;
-  mutable const KernelNode* last_found_node_;
+  // Direct-mapped by ID. The requests of a call ask for the same few nodes many times.
+  mutable std::array<RecentNode, 16> recent_nodes_;
   NodeId next_id_;
   std::map<NodeId, EntrySet> other_entries_;
   boost::circular_buffer<FormerName> former_names_{64};  // Of directories, the latest first.

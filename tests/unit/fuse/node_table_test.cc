@@ -49,6 +49,19 @@ TEST(NodeTableTest, MoveCarriesTheIdAndDetachesTheTarget) {
   EXPECT_NE(table.add_lookup(target, kOtherFile).id, replaced_id);
 }
 
+TEST(NodeTableTest, HashedDirectoryIsFoundInAParentThatHadNoSubdirectory) {
+  NodeTable table(kRoot);
+  const KernelNode& parent = table.add_lookup(kFirstName, {.number = 100, .is_directory = true});
+  const EntryName target{parent.id, "target"};
+  const NodeId id = table.add_lookup(kSecondName, kDirectory).id;
+  EXPECT_EQ(table.find_hashed_directory(target), 0);
+  table.move_entry(kSecondName, target);
+  EXPECT_EQ(table.find_hashed_directory(target), id);
+  EXPECT_EQ(table.get_node(kRootNodeId).subdirectory_count, 1);
+  table.forget_lookups(parent.id, 1);
+  EXPECT_EQ(table.find_hashed_directory(target), id);
+}
+
 TEST(NodeTableTest, ExchangeCarriesBothIds) {
   NodeTable table(kRoot);
   const NodeId first_id = table.add_lookup(kFirstName, kFile).id;
