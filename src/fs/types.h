@@ -106,6 +106,12 @@ struct Attributes {
   uint64_t parent_number = 0;       // Of a directory.
 };
 
+struct CachedAttributes {
+  Attributes attributes;
+  // They are those of FileSystem::get_attributes, else those of get_inode_fields.
+  bool is_complete = false;
+};
+
 struct AttributeChanges {
   // As a time value: the current time, which write permission suffices to set.
   static constexpr int64_t kCurrentTime = INT64_MIN;

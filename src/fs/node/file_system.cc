@@ -13,7 +13,7 @@
 #include "fs/coherence/permission_subscriber.h"
 #include "fs/coherence/size_subscriber.h"
 #include "fs/data/write_buffers.h"
-#include "fs/directory/cached_times.h"
+#include "fs/directory/attribute_cache.h"
 #include "fs/directory/directory_listing.h"
 #include "fs/directory/directory_times.h"
 #include "fs/inode/inode_loader.h"
@@ -154,17 +154,18 @@ class ClusterFileSystem final : public FileSystem {
     });
   }
 
-  Task<Result<CachedAttributes>> get_cached_attributes(InodeId id,
-                                                       Confirmation confirmation) override {
+  ReadyOrTask<Result<CachedAttributes>> get_cached_attributes(InodeId id,
+                                                              Confirmation confirmation) override {
+    if (const TransactionContext* const session = supervisor_.find_session();
+        session != nullptr && session->can_finish_transactions() &&
+        (confirmation == Confirmation::kInherited || session->is_lease_trusted())) {
+      if (const CachedAttributes* const found = attribute_cache_.find_attributes(*session, id)) {
+        return Result<CachedAttributes>(*found);
+      }
+    }
     return supervisor_.run_operation(
-        [=](Transaction& transaction) -> Result<CachedAttributes> {
-          Directory directory(transaction);
-          TRY(load_inode_into(transaction, id, LockMode::kShared, directory.inode));
-          if (!has_cached_times(directory)) {
-            return CachedAttributes{directory.inode.get_attributes()};
-          }
-          Attributes attributes = TRY(get_directory_attributes(directory));
-          return CachedAttributes{std::move(attributes), /*is_complete=*/true};
+        [=, this](Transaction& transaction) {
+          return attribute_cache_.read_attributes(transaction, id);
         },
         {.kind = get_query_kind(confirmation)});
   }
@@ -559,6 +560,7 @@ class ClusterFileSystem final : public FileSystem {
     co_return total;
   }
 
+  AttributeCache attribute_cache_;
   SessionSupervisor supervisor_;
   LocalNode& node_;
   DirectoryListings listings_{supervisor_};

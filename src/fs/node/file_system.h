@@ -17,6 +17,7 @@
 #include "fs/directory/listing.h"
 #include "fs/mount_options.h"
 #include "fs/types.h"
+#include "runtime/ready_or_task.h"
 
 namespace tandemfs {
 
@@ -82,12 +83,8 @@ class FileSystem {
       InodeId inode, Confirmation confirmation = Confirmation::kRequired) = 0;
   // Returns what lookup does, and never waits for the writers of a directory.
   virtual Task<Result<Attributes>> get_inode_fields(InodeId inode) = 0;
-  struct CachedAttributes {
-    Attributes attributes;
-    bool is_complete = false;  // They are those of get_attributes, else those of get_inode_fields.
-  };
   // Waits for no more than get_inode_fields does.
-  virtual Task<Result<CachedAttributes>> get_cached_attributes(
+  virtual ReadyOrTask<Result<CachedAttributes>> get_cached_attributes(
       InodeId directory, Confirmation confirmation = Confirmation::kRequired) = 0;
   virtual Task<Result<Attributes>> set_attributes(const Credentials& caller, InodeId inode,
                                                   AttributeChanges changes) = 0;

@@ -36,6 +36,7 @@ struct TransactionContext : BufferContext {
   Task<> confirm_admission() const;
   // If so, confirm_admission would return at once.
   bool is_lease_trusted() const { return get_time() < node.membership->get_trusted_lease_end(); }
+  bool can_finish_transactions() const { return !is_unmounting && node.membership->has_lease(); }
 
   // A holder of `resource` has dismissed this node from its queue; see Transaction::allow_retry.
   virtual void handle_lock_retry(ResourceId resource) = 0;

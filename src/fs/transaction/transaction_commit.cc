@@ -33,7 +33,7 @@ Task<Status> Transaction::run_preparations() {
 
 bool Transaction::is_ready_to_finish() {
   return (pages_.empty() || has_journal_capacity_ || session_.journal->has_capacity()) &&
-         !session_.is_unmounting && session_.node.membership->has_lease();
+         session_.can_finish_transactions();
 }
 
 Task<> Transaction::wait_until_ready_to_finish() {

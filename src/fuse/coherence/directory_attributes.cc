@@ -20,7 +20,7 @@ Task<Result<Attributes>> DirectoryAttributes::get_attributes(pid_t thread_id, In
   auto cached = co_await file_system_.get_cached_attributes(
       directory, is_confirmed_check ? Confirmation::kInherited : Confirmation::kRequired);
   const bool is_busy = cached && !cached->is_complete;
-  Result<Attributes> attributes = std::move(cached).map(&FileSystem::CachedAttributes::attributes);
+  Result<Attributes> attributes = std::move(cached).map(&CachedAttributes::attributes);
   if (is_busy && (is_confirmed_check || co_await detector_.is_checking_permission(thread_id))) {
     permission_check_count.add();
   } else if (is_busy) {
