@@ -255,6 +255,7 @@ Any other open bug has a line in the [README](../../README.md#known-issues) and 
 | 420 | [A caller that stayed in the kernel stalled another node's rename](../entry-timeouts.md#decision) |
 | 421 | [EINVAL instead of ENOENT for a rename into a directory that has just been replaced](421-einval-for-a-replaced-descendant.md) |
 | 422 | [`close` returned 0 for lost buffered writes after the setting was turned off](422-close-hides-lost-buffer.md) |
+| 480 | [The reload of a node from fstab failed after `systemctl daemon-reload`](480-reload-fails-after-daemon-reload.md) |
 | 490 | [`snapshot create` on a block device warned that the volume had not been released](490-false-warning-for-a-snapshot.md) |
 | 491 | [A corrupt chunk header stopped every recovery that had a page of the chunk](491-chunk-header-stops-recovery.md) |
 

@@ -97,6 +97,7 @@ void add_reload_command(CLI::App& app, int& exit_code) {
   command
       .add_option("PID", arguments.supervisor_id, "The process id of the command tandemfs mount")
       ->check(CLI::Range(1U, uint32_t{INT32_MAX}).description(""))
+      ->envname("MAINPID")
       ->required();
   command.add_flag("--force", arguments.is_forced,
                    "Do not wait for a moment without file locks; their holders are killed");
