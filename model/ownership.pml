@@ -84,8 +84,9 @@ end_idle:
   fi;
   atomic {
     if
-    :: record.token != seen_token -> goto restart
-    :: else
+    :: record.token != seen_token && !(is_foreign && record.token != 0 && record.host != host) ->
+       goto restart
+    :: else -> seen_token = record.token /* The fenced host may have restarted its process. */
     fi;
     seen_owned = record.is_owned;
 #ifdef MUTATE_SHORT_WAIT_FOR_ANY_OWNER

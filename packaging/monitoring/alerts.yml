@@ -28,10 +28,12 @@ groups:
         annotations:
           summary: No standby can replace the block server. tandemfs status says why.
       - alert: TandemfsNodeFenced
-        expr: sum(increase(tandemfs_membership_lease_expiries_total[10m])) > 0
+        expr: >-
+          sum(increase(tandemfs_membership_lease_expiries_total[10m])) > 0 or
+          sum(increase(tandemfs_membership_replaced_processes_total[10m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: The lease of a node has expired. tandemfs status names the node.
+          summary: A node has crashed, or its lease has expired. tandemfs status names the node.
       - alert: TandemfsPowerFenceFailed
         expr: sum(increase(tandemfs_membership_power_fence_failures_total[10m])) > 0
         labels: {severity: critical}

@@ -495,6 +495,11 @@ class OwnerSearch {
       co_return std::move(client_);
     }
     Error combined{errors_.begin()->second.code, {}};
+    if (has_error_code(ECONNREFUSED) &&
+        (has_error_code(ETIMEDOUT) || has_error_code(EHOSTUNREACH) ||
+         has_error_code(ENETUNREACH))) {
+      combined.code = ENOLINK;
+    }
     for (const auto& [index, error] : errors_) {
       if (error.code == EACCES || error.code == EPROTO || error.code == EPROTONOSUPPORT) {
         combined.code = error.code;  // A server has answered.
@@ -505,6 +510,11 @@ class OwnerSearch {
   }
 
  private:
+  bool has_error_code(int code) const {
+    return std::ranges::any_of(errors_,
+                               [=](const auto& entry) { return entry.second.code == code; });
+  }
+
   Task<> try_endpoint(size_t index) {
     std::vector<Endpoint> other_endpoints = endpoints_;
     std::erase(other_endpoints, endpoints_[index]);

@@ -37,7 +37,9 @@ class BlockClient : public BlockDevice {
   static Task<Result<std::unique_ptr<BlockClient>>> connect(Network& network, Endpoint endpoint,
                                                             Duration timeout);
   // Connects to whichever of `endpoints` owns the volume. If that server falls silent, the client
-  // fails as soon as another of them has replaced it, without waiting for `timeout`.
+  // fails as soon as another of them has replaced it, without waiting for `timeout`. Fails
+  // with ENOLINK if one host refuses the connection, as a standby does, and the other is
+  // unreachable.
   static Task<Result<std::unique_ptr<BlockClient>>> connect_to_owner(
       Network& network, std::vector<Endpoint> endpoints, Duration timeout);
 

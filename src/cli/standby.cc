@@ -1,7 +1,11 @@
 #include "cli/standby.h"
 
+#include <fcntl.h>
+#include <linux/fs.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
+#include "base/file_descriptor.h"
 #include "block/storage/persistent_reservation.h"
 #include "block/storage/volume_ownership.h"
 #include "cli/daemon.h"
@@ -23,6 +27,23 @@ Result<SharedVolumeState> read_shared_state(File& image) {
       .incarnation = decode_incarnation(superblock, head.subspan(kIncarnationOffset, kSectorBytes)),
       .view_record =
           decode_view_record(head.subspan(kViewRecordOffset, kBlockBytes), superblock.volume_id)};
+}
+
+// Linux opens a read-only device for writing, and fails only the writes.
+Status check_writable(const FileDescriptor& device, const std::filesystem::path& path) {
+  if (int is_read_only = 0;
+      ioctl(device.get(), BLKROGET, &is_read_only) == 0 && is_read_only != 0) {
+    return make_error(EROFS, fmt::format("its device {} is read-only", path.string()));
+  }
+  return {};
+}
+
+const char* describe_takeover_cause(TakeoverCause cause) {
+  if (cause == TakeoverCause::kReleased) {
+    return "has released it";
+  }
+  return cause == TakeoverCause::kSilentOwner ? "does not answer the lock servers"
+                                              : "is unreachable for most nodes";
 }
 
 Status check_reservation(File& image) {
@@ -132,8 +153,12 @@ Result<bool> wait_as_standby(EventLoop& loop, const Settings& settings,
   notify_readiness();
 
   const Scheduler::Activation activation(loop);
+  const FileDescriptor device(open(options.image_path.c_str(), O_RDONLY | O_CLOEXEC));
   StandbyMonitor monitor(loop, settings.cluster, options.endpoint,
-                         [&] { return read_shared_state(*image); });
+                         [&]() -> Result<SharedVolumeState> {
+                           TRY(check_writable(device, options.image_path));
+                           return read_shared_state(*image);
+                         });
   HostFenceFunction fence_host;
   if (!settings.standby_fence_command.empty()) {
     fence_host = [&](const std::string& host_name) {
@@ -145,7 +170,7 @@ Result<bool> wait_as_standby(EventLoop& loop, const Settings& settings,
        !is_stopping && run_until_stopped(wait_for_takeover(monitor, cause));) {
     const bool is_released = cause == TakeoverCause::kReleased;
     spdlog::warn("taking over {}: its owner {}", options.image_path.string(),
-                 is_released ? "has released it" : "does not answer the lock servers");
+                 describe_takeover_cause(cause));
     status = acquire_volume(
         *image, is_released ? ForeignOwnerPolicy::kRefuse : ForeignOwnerPolicy::kTakeOver,
         fence_host);

@@ -23,6 +23,8 @@ struct InheritedState {
   uint64_t last_file_handle = 0;
   std::optional<JournalTail> journal_tail;  // Ends with the last record known to be durable.
   DurableView durable_view;
+  // nullopt if the kernel may have pages that are dropped only when that process's lease ends.
+  std::optional<NodeIdentity> identity;
 };
 
 inline constexpr Duration kDefaultDiscardDelay = std::chrono::seconds(10);

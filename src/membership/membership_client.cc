@@ -46,7 +46,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
   Task<Result<Registration>> join() override {
     CO_TRY(validate_cluster_config(config_));
-    ++join_count_;
+    increment_join_count();
     has_reclaimed_file_locks_ = false;
     refusal_.reset();
     set_state(PeerState::kJoining);
@@ -71,7 +71,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   void abandon(std::string_view reason, bool holds_file_locks) override {
     keeps_file_locks_ = holds_file_locks && !is_absent();
     abandonment_reason_ = FixedText<160>(reason);
-    ++join_count_;
+    increment_join_count();
     set_state(PeerState::kIdleNode);
   }
 
@@ -110,6 +110,13 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     }
   }
 
+  void report_owner_search(int error_code) override {
+    const bool is_cut_off = error_code == ENOLINK;
+    if (std::exchange(is_cut_off_from_owner_, is_cut_off) != is_cut_off) {
+      request_heartbeats();
+    }
+  }
+
   void report_geometry(KnownGeometry geometry) override {
     if (std::exchange(geometry_, geometry) != geometry) {
       request_heartbeats();
@@ -125,9 +132,24 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     on_durable_record_advance_ = std::move(on_advance);
   }
 
+  void track_identity(const std::optional<NodeIdentity>& inherited_identity,
+                      std::function<void(const NodeIdentity&)> on_change) override {
+    on_identity_change_ = std::move(on_change);
+    if (inherited_identity) {
+      identity_ = *inherited_identity;
+      replaces_process_ = true;
+      abandon("its process has ended, and has been replaced", /*holds_file_locks=*/false);
+    }
+  }
+
   ViewTracker& get_view_tracker() override { return views_; }
 
  private:
+  void increment_join_count() {
+    ++identity_.join_count;
+    on_identity_change_(identity_);
+  }
+
   bool is_absent() const { return views_.get_view().nodes[node_id_].state == NodeState::kAbsent; }
 
   // Enters a state that has no admission.
@@ -207,11 +229,13 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
   Heartbeat make_heartbeat() override {
     return {.state = state_,
-            .instance = instance_,
+            .instance = identity_.instance,
             .id = node_id_,
-            .join_count = join_count_,
+            .join_count = identity_.join_count,
             .keeps_file_locks = keeps_file_locks_,
             .has_reclaimed_file_locks = has_reclaimed_file_locks_,
+            .replaces_process = replaces_process_,
+            .is_cut_off_from_owner = is_cut_off_from_owner_,
             .silent_server_mask = find_silent_servers(),
             .slow_server_mask = find_slow_servers(),
             .geometry = geometry_,
@@ -223,7 +247,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
                       .ping_wait_percent = ping_waits_.update_percent(),
                       .serial_section_percent = update_serial_section_percent()},
             .machine = config_.machine,
-            .last_admission = last_admission_,
+            .last_admission = identity_.last_admission,
             .abandonment_reason = abandonment_reason_};
   }
 
@@ -237,7 +261,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
   void handle_reply(const Heartbeat& heartbeat, const HeartbeatReply& reply) override {
     has_authenticated_ = true;
-    if (reply.join_count != join_count_) {
+    if (reply.join_count != identity_.join_count) {
       return;
     }
     if (reply.outcome == HeartbeatOutcome::kLeaseGranted) {
@@ -252,7 +276,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   void accept_lease(const HeartbeatReply& reply) {
     if (state_ == PeerState::kJoining && views_.get_view().is_member(reply.admission)) {
       state_ = PeerState::kMember;
-      admission_ = last_admission_ = reply.admission;
+      admission_ = identity_.last_admission = reply.admission;
+      on_identity_change_(identity_);
+      replaces_process_ = false;
       admission_gauge.set(1);
       state_changes_.notify_all();
     }
@@ -331,11 +357,13 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   const uint64_t incarnation_;
   const ReplayFunction replay_;
   const RestoreFunction restore_;
-  const uint64_t instance_ = generate_random();
 
+  NodeIdentity identity_{.instance = generate_random()};
+  std::function<void(const NodeIdentity&)> on_identity_change_ = [](const NodeIdentity&) {};
   ViewTracker views_;
   PeerState state_ = PeerState::kIdleNode;
-  uint32_t join_count_ = 0;
+  bool replaces_process_ = false;
+  bool is_cut_off_from_owner_ = false;
   bool keeps_file_locks_ = false;
   KnownGeometry geometry_;
   RetainedSpace local_retained_space_;
@@ -344,8 +372,6 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   std::function<void(RecordVersion)> on_durable_record_advance_;
   FixedText<160> abandonment_reason_;
   std::optional<Registration> admission_;
-  Registration last_admission_;
-  // Of the latest view in which the node's slot was not active, and the result of its next fence.
   bool has_reclaimed_file_locks_ = false;
   Instant lease_end_ = Instant::min();
   Instant trusted_lease_end_ = Instant::min();

@@ -62,6 +62,10 @@ class MembershipClient {
   // The same for a request during which the kernel runs no other rename of that mount.
   virtual void record_serial_section(size_t mount_index, Instant start_time) = 0;
 
+  // Reports each result of BlockClient::connect_to_owner, as 0 or its error code. The standby takes
+  // over if most nodes can reach only its host.
+  virtual void report_owner_search(int error_code) = 0;
+
   // Makes `geometry` visible in the status of the lock servers.
   virtual void report_geometry(KnownGeometry geometry) = 0;
 
@@ -74,6 +78,13 @@ class MembershipClient {
   // older image. `on_advance` gets each later version. Call this directly after create.
   virtual void track_durable_record(RecordVersion inherited_version,
                                     std::function<void(RecordVersion)> on_advance) = 0;
+
+  // Continues as the process that had `inherited_identity`, and abandons its admission, so that the
+  // coordinator does not wait for its lease. That process must have exited, and nothing on its
+  // machine may rely on its lease. `on_change` gets each identity before any heartbeat has it. Call
+  // this directly after create.
+  virtual void track_identity(const std::optional<NodeIdentity>& inherited_identity,
+                              std::function<void(const NodeIdentity&)> on_change) = 0;
 
   virtual ViewTracker& get_view_tracker() = 0;
 };

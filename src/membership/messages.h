@@ -72,6 +72,13 @@ struct NodeMask {
   bool contains(uint32_t node_id) const { return (bytes[node_id / 8] >> (node_id % 8) & 1) != 0; }
 };
 
+// The fields of a Heartbeat by which the lock servers recognize a node's process and its joins.
+struct NodeIdentity {
+  uint64_t instance = 0;
+  uint32_t join_count = 0;
+  Registration last_admission;
+};
+
 enum class PeerState : uint32_t { kLockServer, kIdleNode, kJoining, kMember, kLeaving };
 
 struct Heartbeat {
@@ -83,13 +90,15 @@ struct Heartbeat {
   uint32_t view_epoch = 0;
 
   PeerState state = PeerState::kIdleNode;
-  uint64_t instance = 0;  // Random for each process.
+  uint64_t instance = 0;  // Random for each process, unless it inherits a NodeIdentity.
   uint32_t id = 0;        // The node id or the lock-server id.
   uint32_t join_count = 0;
-  uint32_t heard_node_count = 0;          // Of a lock server.
-  uint32_t is_handing_over = 0;           // Of a lock server that is about to exit, or is slow.
-  uint16_t keeps_file_locks = 0;          // Of a node that accepts no admission once it is absent.
-  uint16_t has_reclaimed_file_locks = 0;  // Of a node, under the admission of its latest join.
+  uint32_t heard_node_count = 0;         // Of a lock server.
+  uint32_t is_handing_over = 0;          // Of a lock server that is about to exit, or is slow.
+  uint8_t keeps_file_locks = 0;          // Of a node that accepts no admission once it is absent.
+  uint8_t has_reclaimed_file_locks = 0;  // Of a node, under the admission of its latest join.
+  uint8_t replaces_process = 0;       // Of a node with an inherited identity, until it is admitted.
+  uint8_t is_cut_off_from_owner = 0;  // Of a node that reaches only the standby's host.
   // Of a node: a bit for each lock server that has been silent while another has answered.
   ServerMask silent_server_mask = 0;
   ServerMask slow_server_mask = 0;  // Of a node: those that answer much later than another.
@@ -172,6 +181,8 @@ struct StandbyReport {
   // The time for which it has run since the block server last answered it. -1 if its configuration
   // has only one address of a block server.
   int64_t owner_silence_ns = 0;
+  // Nonzero if most of its nodes report Heartbeat::is_cut_off_from_owner.
+  uint64_t are_nodes_cut_off = 0;
   uint64_t volume_id = 0;  // 0 until it has read the volume.
   HighWaterMark mark;
   StandbyQuery standby;  // Empty unless a standby has recently sent it.

@@ -2,8 +2,10 @@
 // the disk holds all that it committed. Any process, this one included, may stop at any step.
 //
 // Invariants:
-// 1. A node stops being active only after Slot::lease_end, or after its own process has said that
-//    it abandoned the admission. No lease is granted once that transition has started.
+// 1. A node stops being active only after Slot::lease_end, or after its own process, or the
+// successor
+//    that has inherited its NodeIdentity, has said that it abandoned the admission. No lease is
+//    granted once that transition has started.
 // 2. A registration is handed out, as an admission or a ticket, only after a compare-and-write
 //    that started after its fence. A deposed coordinator therefore hands out none that is newer
 //    than its successor's first fence of the slot.
@@ -43,6 +45,7 @@ Counter admission_counter("membership.admissions");
 Counter departure_counter("membership.departures");
 Counter lease_expiry_counter("membership.lease_expiries");
 Counter abandonment_counter("membership.abandoned_admissions");
+Counter replacement_counter("membership.replaced_processes");
 Counter resumed_recovery_counter("membership.resumed_recoveries");
 Counter replay_retry_counter("membership.replay_retries");
 Counter full_replay_counter("membership.full_replays");
@@ -325,7 +328,7 @@ void NodeManager::handle_heartbeat(const Heartbeat& heartbeat) {
   if (is_admitted && heartbeat.state == PeerState::kLeaving) {
     start_transition(node_id, remove_node(node_id));
   } else if (draft_.is_active(node_id) && heartbeat.has_abandoned(draft_.join_tokens[node_id])) {
-    abandonment_counter.add();
+    (heartbeat.replaces_process != 0 ? replacement_counter : abandonment_counter).add();
     start_transition(node_id, recover_node(node_id, "it abandoned its admission: " +
                                                         heartbeat.abandonment_reason.to_string()));
   } else if (heartbeat.state == PeerState::kJoining && may_admit(heartbeat) &&

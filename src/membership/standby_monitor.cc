@@ -22,10 +22,6 @@ std::optional<RecordVersion> get_record_version(const SharedVolumeState& state) 
   return state.view_record ? std::optional(state.view_record->get_version()) : std::nullopt;
 }
 
-bool is_same_host_boot(const OwnerRecord& left, const OwnerRecord& right) {
-  return left.kernel_boot_id == right.kernel_boot_id && left.device_number == right.device_number;
-}
-
 }  // namespace
 
 StandbyMonitor::StandbyMonitor(Network& network, ClusterConfig config, const Endpoint& address,
@@ -59,10 +55,16 @@ Task<TakeoverCause> StandbyMonitor::wait_for_takeover() {
     if (state->owner.is_released() && takeover_error_.empty()) {
       co_return TakeoverCause::kReleased;
     }
+    const ServerMask voters = get_voters(*state);
+    const bool is_silent = get_time() >= progress_time_ + timing_.standby_timeout &&
+                           has_majority(voters, select_witnesses(timing_.standby_timeout));
     if (get_time() >= earliest_takeover_time_ &&
-        has_majority(get_voters(*state), select_witnesses(timing_.standby_timeout))) {
+        (is_silent || has_majority(voters, select_witnesses_of_cut_off_nodes()))) {
       earliest_takeover_time_ = get_time() + timing_.standby_timeout;
-      co_return state->owner.is_released() ? TakeoverCause::kReleased : TakeoverCause::kSilentOwner;
+      if (state->owner.is_released()) {
+        co_return TakeoverCause::kReleased;
+      }
+      co_return is_silent ? TakeoverCause::kSilentOwner : TakeoverCause::kUnreachableOwner;
     }
   }
 }
@@ -95,10 +97,14 @@ void StandbyMonitor::track_progress(const SharedVolumeState& state) {
     // A new owner may wait for its predecessor's lease before it serves.
     earliest_takeover_time_ = now + kTakeoverDelay + timing_.standby_timeout;
   } else if (get_record_version(*previous_state_) != get_record_version(state)) {
-    earliest_takeover_time_ = now + timing_.standby_timeout;
-    takeover_error_.clear();
+    progress_time_ = now;
+    if (!has_majority(get_voters(state), select_witnesses_of_cut_off_nodes())) {
+      // The nodes' reports must therefore last for that timeout.
+      earliest_takeover_time_ = now + timing_.standby_timeout;
+      takeover_error_.clear();
+    }
   } else if (was_delayed) {
-    earliest_takeover_time_ = std::max(earliest_takeover_time_, now + timing_.standby_timeout);
+    progress_time_ = now;
   }
   previous_state_ = state;
 }
@@ -118,6 +124,14 @@ ServerMask StandbyMonitor::select_witnesses(Duration min_silence) const {
         Duration(report.owner_silence_ns) >= min_silence) {
       mask |= get_server_bit(server_id);
     }
+  }
+  return mask;
+}
+
+ServerMask StandbyMonitor::select_witnesses_of_cut_off_nodes() const {
+  ServerMask mask = 0;
+  for (const uint32_t server_id : list_server_ids(select_witnesses(Duration::zero()))) {
+    mask |= reports_[server_id].are_nodes_cut_off != 0 ? get_server_bit(server_id) : 0;
   }
   return mask;
 }

@@ -5,7 +5,8 @@
 //
 // The two hosts never contact each other. The owner has failed if, for standby_timeout, the view
 // record on the device has not changed and a majority of the lock servers has had no answer from
-// it. That majority reaches this host, and suffices to admit nodes afterwards. See
+// it. That majority reaches this host, and suffices to admit nodes afterwards. It has also failed
+// if such a majority reports that most nodes reach this host and not the owner. See
 // journal/standby.md.
 
 #include <functional>
@@ -25,7 +26,7 @@ struct SharedVolumeState {
   std::optional<ViewRecord> view_record;  // nullopt if it is torn or corrupt.
 };
 
-enum class TakeoverCause : uint8_t { kReleased, kSilentOwner };
+enum class TakeoverCause : uint8_t { kReleased, kSilentOwner, kUnreachableOwner };
 
 class StandbyMonitor {
  public:
@@ -47,6 +48,8 @@ class StandbyMonitor {
   ServerMask get_voters(const SharedVolumeState& state) const;
   // The lock servers whose recent report shows a silence of at least `min_silence`.
   ServerMask select_witnesses(Duration min_silence) const;
+  // Those whose recent report shows that most nodes cannot reach the owner.
+  ServerMask select_witnesses_of_cut_off_nodes() const;
   // Empty if a takeover is possible.
   std::string find_obstacle(const SharedVolumeState& state) const;
   void publish_obstacle(const std::string& obstacle);
@@ -60,6 +63,7 @@ class StandbyMonitor {
   std::optional<SharedVolumeState> previous_state_;
   Instant previous_poll_time_ = get_time();
   Instant earliest_takeover_time_{};
+  Instant progress_time_{};  // Of the latest sign that the owner serves the coordinator.
   std::string takeover_error_;
   TaskScope scope_;
 };

@@ -36,10 +36,21 @@ void StandbyWitness::answer_query(Peer& peer, const StandbyQuery& query,
   }
   const StandbyReport report{
       .owner_silence_ns = expects_standby_ ? (now - owner_reply_time_).count() : -1,
+      .are_nodes_cut_off = are_nodes_cut_off() ? 1U : 0U,
       .volume_id = volume_id_,
       .mark = mark,
       .standby = get_recent_query()};
   send_membership_message(*peer.stream, MembershipMessage::kStandbyReport, report);
+}
+
+bool StandbyWitness::are_nodes_cut_off() {
+  int balance = 0;
+  for (const auto& [peer_id, peer] : peers_.get_peers()) {
+    if (peer.is_node() && peers_.has_heartbeat_within(peer, timing_.recent_heartbeat_age)) {
+      balance += peer.heartbeat.is_cut_off_from_owner != 0 ? 1 : -1;
+    }
+  }
+  return balance > 0;
 }
 
 bool StandbyWitness::is_standby_missing() {

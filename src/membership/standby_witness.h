@@ -6,7 +6,8 @@
 namespace tandemfs {
 
 // A lock server's part in the failover of the block server. It tells the standby for how long the
-// owner has been silent, and tells `tandemfs status` about the standby. See standby_monitor.h.
+// owner has been silent and whether the nodes can reach it, and tells `tandemfs status` about the
+// standby. See standby_monitor.h.
 class StandbyWitness {
  public:
   StandbyWitness(const ClusterConfig& config, PeerTable& peers);
@@ -21,6 +22,7 @@ class StandbyWitness {
 
  private:
   StandbyQuery get_recent_query();
+  bool are_nodes_cut_off();
 
   const bool expects_standby_;
   const MembershipTiming timing_;

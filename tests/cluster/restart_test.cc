@@ -132,6 +132,22 @@ TEST_F(RestartTest, CallsThatWaitForTheirRecordTakeEffectOnce) {
   });
 }
 
+TEST_F(RestartTest, SuccessorEndsTheLeaseUnlessTheKernelMayHavePages) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const auto count_replacements = [&] {
+    crash_node_process("node-0");
+    EXPECT_EQ(wait_for_result(start_write(get_mount(0) / "other"), 60s), 0);
+    return query_counter("lock-0", "membership.replaced_processes");
+  };
+  write_file(get_mount(0) / "file", "old");
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_RDONLY);
+  const Mapping mapping(file, 3, PROT_READ, MAP_PRIVATE);
+  ASSERT_EQ(mapping.try_load(0, 3), "old");
+  EXPECT_EQ(count_replacements(), 0);
+  // On a busy machine, the lease can expire before the successor connects.
+  EXPECT_TRUE(wait_until([&] { return count_replacements() > 0; }, 60s));
+}
+
 TEST_F(RestartTest, CallsThatWaitForALockTakeEffectOnce) {
   prepare_calls(1);
   pause_process("lock-0");

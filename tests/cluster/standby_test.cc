@@ -219,6 +219,15 @@ TEST_F(StandbyTest, RefusesToStartWithoutAFenceOrASharedDevice) {
   expect_call_completes();
 }
 
+TEST_F(StandbyTest, ReadOnlyDeviceFencesNobody) {
+  devices[1] =
+      attach_loop_device(lun_path, kSectorBytes, device_descriptors, /*is_read_only=*/true);
+  run_script(1, "systemctl start tandemfs-standby");
+  wait_for_status(fmt::format("cannot take over: its device {} is read-only", devices[1].string()));
+  kill_processes({"block"});
+  EXPECT_FALSE(wait_until([&] { return exists(fenced_hosts_path); }, 2s));
+}
+
 TEST_F(StandbyTest, CopyOfTheDeviceFencesNobody) {
   const Path copy_path = get_directory() / "copy";
   pause_process("block");

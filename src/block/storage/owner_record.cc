@@ -61,6 +61,10 @@ std::string OwnerRecord::describe_owner() const {
                                           minor(device_number));
 }
 
+bool is_same_host_boot(const OwnerRecord& left, const OwnerRecord& right) {
+  return left.kernel_boot_id == right.kernel_boot_id && left.device_number == right.device_number;
+}
+
 OwnerStatus classify_owner(const OwnerRecord& record, const OwnerRecord& local) {
   if (record.is_released()) {
     return OwnerStatus::kAbsent;

@@ -50,6 +50,8 @@ enum class OwnerStatus : uint8_t {
   kForeign,   // It may be running: it used another host or device, or the record is corrupt.
 };
 
+// Whether both name one device in one boot of one host.
+bool is_same_host_boot(const OwnerRecord& left, const OwnerRecord& right);
 OwnerStatus classify_owner(const OwnerRecord& record, const OwnerRecord& local);
 
 // Returns nullopt if `image` holds no volume, and so has no reserved area.

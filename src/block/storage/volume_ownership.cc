@@ -25,6 +25,12 @@ struct RunProgress {
   uint64_t complement = 0;  // Of boot_id, in a valid sector.
 };
 
+// Whether a fence of the host of `fenced_owner` has also ended the writes of `owner`.
+bool is_covered_by_fence(const OwnerRecord& owner, const OwnerRecord& fenced_owner) {
+  return owner.is_valid() && fenced_owner.is_valid() && owner.kernel_boot_id.front() != 0 &&
+         is_same_host_boot(owner, fenced_owner);
+}
+
 Status refuse_foreign_owner(const File& image, const OwnerRecord& owner, const OwnerRecord& local) {
   if (classify_owner(owner, local) != OwnerStatus::kForeign) {
     return {};
@@ -57,15 +63,18 @@ Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(
     return nullptr;
   }
   const OwnerRecord local = OwnerRecord::create_local(image);
-  std::optional<uint64_t> fenced_token;
+  bool is_fenced = false;
   if (policy == ForeignOwnerPolicy::kTakeOver &&
       classify_owner(*previous_record, local) == OwnerStatus::kForeign) {
     TRY(fence_previous_owner(image, *previous_record, local, fence_host));
-    fenced_token = previous_record->token;
-    // The fenced owner may have changed its record meanwhile. Any other owner is not fenced.
+    // The fenced owner may have changed its record meanwhile. A process that has restarted on its
+    // host is fenced too, and callers wait until a standby replaces it. Any other owner is not.
+    const OwnerRecord fenced_record = *previous_record;
     previous_record = TRY(read_sector_struct<OwnerRecord>(image, kOwnerRecordOffset));
+    is_fenced = previous_record->token == fenced_record.token ||
+                (accepts_standby && is_covered_by_fence(*previous_record, fenced_record));
   }
-  if (previous_record->token != fenced_token) {
+  if (!is_fenced) {
     TRY(refuse_foreign_owner(image, *previous_record, local));
   }
   TRY(acquire_reservation(image, local));

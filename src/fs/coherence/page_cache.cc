@@ -6,6 +6,7 @@
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
+#include "fs/coherence/restart_state.h"
 #include "fs/coherence/session_provider.h"
 #include "fs/inode/inode.h"
 
@@ -40,6 +41,12 @@ Task<> renew_page_expiry(MembershipClient& membership, KernelInode& kernel) {
   }
 }
 
+void record_has_page_caches(const LocalNode& node) {
+  if (RestartRecorder* const recorder = node.options.restart_recorder) {
+    recorder->record_has_page_caches(!node.page_caches.empty());
+  }
+}
+
 }  // namespace
 
 ByteRange round_to_pages(ByteRange range) {
@@ -67,6 +74,7 @@ PageCache::PageCache(SessionProvider& sessions, InodeId inode, KernelInode& kern
                      uint64_t kernel_inode_id)
     : sessions_(sessions), inode_(inode), kernel_(kernel), kernel_inode_id_(kernel_inode_id) {
   sessions_.get_node().page_caches[inode].push_back(this);
+  record_has_page_caches(sessions_.get_node());
   tasks_.spawn(run_page_lock());
 }
 
@@ -76,6 +84,7 @@ PageCache::~PageCache() {
   if (std::erase(caches[inode_], this); caches[inode_].empty()) {
     caches.erase(inode_);
   }
+  record_has_page_caches(sessions_.get_node());
 }
 
 std::span<PageCache* const> PageCache::find_caches(const LocalNode& node, InodeId inode) {

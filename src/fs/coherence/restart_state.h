@@ -23,6 +23,9 @@ class RestartRecorder : public SurvivingHolderRecorder {
   virtual void record_journal_outcome(const SlotOutcome& outcome) = 0;
   virtual void record_journal_tail(const JournalTail& tail) = 0;
   virtual void record_durable_view(const DurableView& view) = 0;
+  virtual void record_identity(const NodeIdentity& identity) = 0;
+  // True from before the kernel gets a page of any file until all such files are closed.
+  virtual void record_has_page_caches(bool has_page_caches) = 0;
   virtual void record_lock_holder(const LockHolderRecord& holder) = 0;
   virtual void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) = 0;
 };

@@ -63,6 +63,7 @@ SessionSupervisor::SessionSupervisor(Network& network, MountOptions options)
     node_.last_file_handle = state->last_file_handle;
     previous_tail_ = state->journal_tail;
     inherited_view_ = state->durable_view;
+    inherited_identity_ = state->identity;
     for (const auto& [inode, count] : state->reference_counts) {
       node_.references.add_references(inode, count);
     }
@@ -237,6 +238,8 @@ void SessionSupervisor::start_membership_client() {
         [=](RecordVersion version) {
           recorder->record_durable_view({volume_id, incarnation, version});
         });
+    node_.membership->track_identity(inherited_identity_,
+                                     std::bind_front(&RestartRecorder::record_identity, recorder));
   }
 }
 
@@ -279,6 +282,9 @@ Task<Result<std::unique_ptr<BlockClient>>> SessionSupervisor::connect_to_array()
   for (Instant log_time = get_time() + cluster.lease;; co_await sleep_for(cluster.lease / 40)) {
     auto device = co_await BlockClient::connect_to_owner(network_, cluster.list_block_servers(),
                                                          cluster.lease * 3 / 4);
+    if (node_.membership) {
+      node_.membership->report_owner_search(device ? 0 : device.error().code);
+    }
     const Result<Superblock> superblock =
         device ? co_await read_verified_superblock(**device) : tl::unexpected(device.error());
     if (superblock) {

@@ -52,6 +52,7 @@ class SessionSupervisor : public SessionProvider {
   // Of the last journal that this process has had, other than that of session_.
   std::optional<JournalTail> previous_tail_;
   DurableView inherited_view_;
+  std::optional<NodeIdentity> inherited_identity_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<SpaceManager> space_manager_;
   WaitQueue session_ended_;

@@ -69,6 +69,13 @@ InheritedState SupervisorLink::recover_state() {
   surviving_holders_.build_index();
   InheritedState state;
   state.durable_view = fields_->durable_view.get_value();
+  if (fields_->has_page_caches) {
+    record_identity({});  // No later process may end that lease early either.
+    record_has_page_caches(false);
+  }
+  if (const NodeIdentity& identity = fields_->identity.get_value(); identity.join_count != 0) {
+    state.identity = identity;
+  }
   if (JournalTail tail = fields_->journal_tail.get_value(); tail.journal_id != 0) {
     tail.has_records_in_flight = false;  // record_journal_outcome decides their requests.
     state.journal_tail = tail;

@@ -54,6 +54,12 @@ class SupervisorLink final : public RestartRecorder {
   void record_durable_view(const DurableView& view) override {
     fields_->durable_view.store_value(view);
   }
+  void record_identity(const NodeIdentity& identity) override {
+    fields_->identity.store_value(identity);
+  }
+  void record_has_page_caches(bool has_page_caches) override {
+    fields_->has_page_caches = has_page_caches;
+  }
   void record_lock_holder(const LockHolderRecord& holder) override;
   void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) override;
   void record_surviving_holder(const SurvivingHolderRecord& holder) override {
@@ -112,6 +118,8 @@ class SupervisorLink final : public RestartRecorder {
     std::atomic<ExitRequest> exit_request;
     DoubleBuffer<JournalTail> journal_tail;
     DoubleBuffer<DurableView> durable_view;
+    DoubleBuffer<NodeIdentity> identity;  // Its join_count is 0 if there is none.
+    std::atomic<bool> has_page_caches;
     size_t failed_start_count;
     std::array<char, kMaxNodeNameBytes + 1> node_name;
   };

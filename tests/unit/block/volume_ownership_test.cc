@@ -104,6 +104,26 @@ TEST_F(VolumeOwnershipTest, TakeoverWaitsForTheLeaseThatTheRecordStates) {
   }
 }
 
+TEST_F(VolumeOwnershipTest, StandbyReplacesARestartedOwnerOnlyWithinTheFencedBootOfItsHost) {
+  for (const bool has_rebooted : {true, false}) {
+    const auto write_owner_record = [&](char kernel_boot_id) {
+      write_record(create_record(OwnerState::kOwned, [&](OwnerRecord& record) {
+        record.device_number = 1;
+        record.accepts_standby = 1;
+        record.kernel_boot_id.fill(kernel_boot_id);
+        ++record.host_name[0];
+      }));
+      return Status();
+    };
+    require_value(write_owner_record('x'));
+    const auto ownership = VolumeOwnership::acquire(
+        image, ForeignOwnerPolicy::kTakeOver,
+        [&](const std::string&) { return write_owner_record(has_rebooted ? 'y' : 'x'); },
+        /*accepts_standby=*/true);
+    EXPECT_EQ(get_error_code(ownership), has_rebooted ? EBUSY : 0);
+  }
+}
+
 TEST_F(VolumeOwnershipTest, ContenderThatWritesTheRecordFirstWins) {
   const OwnerRecord record = create_foreign_record();
   inject_write(1, kOwnerRecordOffset, record);

@@ -78,7 +78,8 @@ class FaultSchedule {
     if (process.is_alive()) {
       process.resume();
     } else if (index < node_count_) {
-      cluster_.start_node(index);
+      // Without a draw, which would change the schedule of each seed.
+      ++node_start_count_ % 2 == 0 ? cluster_.start_node(index) : cluster_.replace_node(index);
     } else if (index < node_count_ + server_count_) {
       cluster_.start_server(index - node_count_);
     } else {
@@ -131,6 +132,7 @@ class FaultSchedule {
   const uint32_t node_count_;
   TestCluster cluster_;
   Random& random_;
+  uint32_t node_start_count_ = 0;
 };
 
 class RandomFaults : public testing::TestWithParam<uint32_t> {};

@@ -74,6 +74,33 @@ TEST_F(Recovery, SeveralJournalsAreReplayedConcurrently) {
   }
 }
 
+TEST_F(Recovery, SuccessorOfADeadProcessEndsItsLease) {
+  const uint64_t expiry_count = get_count("lease_expiries");
+  const uint64_t replacement_count = get_count("replaced_processes");
+  cluster.get_node(0).process->kill();
+  const TestNode& successor = cluster.replace_node(0);
+  EXPECT_TRUE(cluster.run_until([&] { return successor.has_lease(); }, 600ms));
+  EXPECT_EQ(get_count("lease_expiries"), expiry_count);
+  EXPECT_EQ(get_count("replaced_processes"), replacement_count + 1);
+}
+
+TEST_F(Recovery, SuccessorEndsNoLeaseOfAProcessWhoseIdentityItLacks) {
+  cluster.get_node(0).process->pause();
+  SimulatedProcess& duplicate = *cluster.start_node(0).process;
+  cluster.run_for(100ms);
+  duplicate.kill();
+  const TestNode& successor = cluster.replace_node(0);
+  EXPECT_FALSE(cluster.run_until([&] { return successor.has_lease(); }, 1600ms));
+  EXPECT_TRUE(cluster.run_until([&] { return successor.has_lease(); }, 1s));
+}
+
+TEST_F(Recovery, ArrayRestartNeedsNoLeaseWaitForAReplacedProcess) {
+  cluster.get_node(0).process->kill();
+  restart_array();
+  const TestNode& successor = cluster.replace_node(0);
+  EXPECT_TRUE(cluster.run_until([&] { return successor.has_lease(); }, 700ms));
+}
+
 TEST_F(Recovery, TicketOfAPausedReplayerIsReissuedAndItsLateWriteIsFenced) {
   TestNode* replayer = start_recovery();
   ASSERT_NE(replayer, nullptr);

@@ -95,6 +95,22 @@ TEST_P(StandbyMonitorTest, OwnerBehindOneWayLinksToTheLockServersIsReplaced) {
   expect_failover_within(3s);
 }
 
+TEST_P(StandbyMonitorTest, OwnerThatMostNodesCannotReachIsReplaced) {
+  cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
+  expect_no_takeover();
+  cluster.network.partition_one_way(kOwnerHost, TestCluster::get_node_host(1));
+  expect_failover_within(6s);
+  EXPECT_EQ(cause, TakeoverCause::kUnreachableOwner);
+}
+
+TEST_P(StandbyMonitorTest, NodesThatReachNeitherHostChangeNothing) {
+  for (const uint32_t id : {0, 1, 2}) {
+    cluster.network.partition(kOwnerHost, TestCluster::get_node_host(id));
+    cluster.network.partition(kStandbyHost, TestCluster::get_node_host(id));
+  }
+  expect_no_takeover();
+}
+
 TEST_P(StandbyMonitorTest, ReleasedVolumeIsTakenWithoutATimeout) {
   cluster.get_array().kill();
   owner.state = OwnerState::kReleased;

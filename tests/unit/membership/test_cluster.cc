@@ -103,6 +103,13 @@ TestNode& TestCluster::start_node(uint32_t node_id, const std::string& host) {
   return node;
 }
 
+TestNode& TestCluster::replace_node(uint32_t node_id) {
+  const std::optional<NodeIdentity> identity = get_node(node_id).identity;
+  TestNode& node = start_node(node_id);
+  node.identity = identity;
+  return node;
+}
+
 bool TestCluster::start_all(uint32_t node_count) {
   start_array();
   for (uint32_t server_id = 0; server_id < config.lock_servers.size(); ++server_id) {
@@ -137,6 +144,8 @@ Task<> TestCluster::run_node(TestNode& node, ClusterConfig node_config) {
         co_return Status();
       },
       disk.get_incarnation());
+  client->track_identity(node.identity,
+                         [&node](const NodeIdentity& identity) { node.identity = identity; });
   node.client = client.get();
   while (!node.has_left) {
     node.admission.reset();
@@ -157,6 +166,7 @@ Task<> TestCluster::run_admission(TestNode& node, Duration lease) {
   const Registration admission = *node.admission;
   const auto device =
       co_await BlockClient::connect_to_owner(*node.process, config.list_block_servers(), lease / 2);
+  node.client->report_owner_search(device ? 0 : device.error().code);
   if (!device || !co_await (*device)->register_writer(admission)) {
     co_return;
   }

@@ -15,6 +15,7 @@ struct TestNode {
   MembershipClient* client = nullptr;  // Valid while the process is alive.
   std::optional<Registration> admission;
   std::optional<Error> join_error;
+  std::optional<NodeIdentity> identity;  // It outlives the process, as in a supervisor.
   uint32_t admission_count = 0;
   uint32_t running_replay_count = 0;
   uint32_t remaining_replay_failures = 0;
@@ -58,6 +59,8 @@ class TestCluster {
   void start_array(const std::string& host = kArrayHost);
   TestServer& start_server(uint32_t server_id, const std::string& host = {});
   TestNode& start_node(uint32_t node_id, const std::string& host = {});
+  // Starts a process that inherits the identity of the latest one, which must be dead.
+  TestNode& replace_node(uint32_t node_id);
   // Starts the array, all servers and nodes 0 to node_count - 1, and waits until is_stable.
   [[nodiscard]] bool start_all(uint32_t node_count);
 
