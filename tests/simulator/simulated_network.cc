@@ -206,8 +206,21 @@ void SimulatedNetwork::transmit_send_buffer(const SocketPointer& socket) {
   transmit_segment(peer, std::move(bytes));
 }
 
+Duration SimulatedNetwork::enqueue_segment(const std::string& host) {
+  const auto found = host_queues_.find(host);
+  if (found == host_queues_.end()) {
+    return {};
+  }
+  HostQueue& queue = found->second;
+  const Duration now = simulator_.get_elapsed_time();
+  queue.end_time = std::max(queue.end_time, now) + queue.segment_time;
+  return queue.end_time - now;
+}
+
 void SimulatedNetwork::transmit_segment(const SocketPointer& destination, Bytes segment) {
-  const Duration latency = latency_.draw(simulator_.get_random());
+  const Duration latency = latency_.draw(simulator_.get_random()) +
+                           enqueue_segment(destination->peer_host) +
+                           enqueue_segment(destination->process->get_host());
   destination->inbound_bytes += segment.size();
   destination->inbound.push_back({simulator_.get_elapsed_time() + latency, std::move(segment)});
   simulator_.schedule(latency, [this, destination] { deliver_segments(destination); });

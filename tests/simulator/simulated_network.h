@@ -25,6 +25,10 @@ class SimulatedNetwork {
 
   // One-way latency.
   void set_latency(const LatencyDistribution& latency) { latency_ = latency; }
+  // The segments that `host` sends and receives share one queue, in which each takes `segment_time`.
+  void set_segment_time(const std::string& host, Duration segment_time) {
+    host_queues_[host].segment_time = segment_time;
+  }
 
   void partition(const std::string& first_host, const std::string& second_host);
   void partition_one_way(const std::string& source_host, const std::string& destination_host);
@@ -49,6 +53,11 @@ class SimulatedNetwork {
 
   using SocketPointer = std::shared_ptr<SimulatedSocket>;
 
+  struct HostQueue {
+    Duration segment_time{};
+    Duration end_time{};  // Of the last queued segment.
+  };
+
   Task<Result<std::unique_ptr<Stream>>> connect(SimulatedProcess& process, Endpoint endpoint);
   Result<std::unique_ptr<Listener>> listen(SimulatedProcess& process, uint16_t port);
   void power_on_host(const std::string& host);
@@ -57,6 +66,8 @@ class SimulatedNetwork {
   bool is_reachable(const std::string& source_host, const std::string& destination_host) const;
   void transmit_send_buffers();
   void transmit_send_buffer(const SocketPointer& socket);
+  // Returns the time from now until the segment leaves the queue of `host`.
+  Duration enqueue_segment(const std::string& host);
   // An empty `segment` is the end of the stream.
   void transmit_segment(const SocketPointer& destination, Bytes segment);
   void deliver_segments(const SocketPointer& destination);
@@ -65,6 +76,7 @@ class SimulatedNetwork {
 
   Simulator& simulator_;
   LatencyDistribution latency_;
+  std::map<std::string, HostQueue> host_queues_;
   std::set<std::pair<std::string, std::string>> partitions_;
   std::set<std::string> isolated_hosts_;
   std::set<std::string> powered_off_hosts_;

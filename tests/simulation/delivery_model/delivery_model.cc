@@ -93,8 +93,13 @@ DeliveryModel::DeliveryModel(const Options& options)
       consumers_(size_t{options.node_count} * options.consumers_per_node),
       simulator_(options.seed),
       cluster_(simulator_, make_cluster_settings(options)) {
-  cluster_.start_all_processes();
-  CHECK(simulator_.run_until([&] { return cluster_.are_all_nodes_mounted(); }));
+  SimulatedNetwork& network = simulator_.get_network();
+  network.set_segment_time(kBlockServerHost.get_name(), options_.array_packet_us * 1us);
+  for (uint32_t index = 0; index < options_.lock_packet_us.size(); ++index) {
+    network.set_segment_time(HostId{Role::kLockServer, index}.get_name(),
+                             options_.lock_packet_us[index] * 1us);
+  }
+  mount_nodes();
   cluster_.find_process({Role::kNode, 0})
       ->run(create_mailbox(cluster_.get_file_system(0), 0, options_.moves_to_cur));
   for (uint32_t index = 1; index < options_.mailbox_count && index <= kPrefillTaskCount; ++index) {
@@ -106,6 +111,15 @@ DeliveryModel::DeliveryModel(const Options& options)
     cluster_.spawn_client(0, prefill_directory(cluster_.get_file_system(0)));
   }
   wait_for_tasks();
+  spawn_threads();
+}
+
+void DeliveryModel::mount_nodes() {
+  cluster_.start_all_processes();
+  CHECK(simulator_.run_until([&] { return cluster_.are_all_nodes_mounted(); }));
+}
+
+void DeliveryModel::spawn_threads() {
   for (size_t index = 0; index < mounts_.size() * options_.threads_per_mount; ++index) {
     const size_t mount_index = index % mounts_.size();
     const uint32_t node = mount_index % options_.node_count;
@@ -165,11 +179,30 @@ std::vector<Duration> DeliveryModel::run_with_fault(Fault fault, Duration durati
 
 void DeliveryModel::suspend_deliveries(Duration duration, std::optional<Duration> listing_delay) {
   resume_time_ = simulator_.get_elapsed_time() + duration;
-  for (uint32_t node = 0; listing_delay && node < options_.node_count; ++node) {
-    cluster_.spawn_client(node,
-                          list_temporary_names(cluster_.get_file_system(node), *listing_delay));
-  }
+  spawn_listings(listing_delay);
   simulator_.run_for(duration);
+}
+
+void DeliveryModel::spawn_listings(std::optional<Duration> delay) {
+  for (uint32_t node = 0; delay && node < options_.node_count; ++node) {
+    cluster_.spawn_client(node, list_temporary_names(cluster_.get_file_system(node), *delay));
+  }
+}
+
+void DeliveryModel::restart_nodes(Duration duration, std::optional<Duration> listing_delay) {
+  is_stopping_ = true;
+  wait_for_tasks();
+  spawn_listings(listing_delay);
+  simulator_.run_for(listing_delay.value_or(0s) + 3s);
+  for (uint32_t node = 0; node < options_.node_count; ++node) {
+    cluster_.request_unmount(node);
+  }
+  CHECK(simulator_.run_until([&] { return !cluster_.has_node_processes(); }));
+  simulator_.run_for(duration);
+  mount_nodes();
+  is_stopping_ = false;
+  ended_consumer_count_ = 0;
+  spawn_threads();
 }
 
 void DeliveryModel::stop_and_verify() {

@@ -27,6 +27,9 @@ class DeliveryModel {
     uint32_t mounts_per_node = 1;
     uint32_t threads_per_mount = 4;
     uint32_t round_trip_us = 3000;
+    // What each packet costs the machine of the block server, and that of each lock server.
+    uint32_t array_packet_us = 0;
+    std::vector<uint32_t> lock_packet_us;
     uint32_t flush_us = 1000;
     uint32_t request_us = 0;
     uint32_t name_count = 0;
@@ -66,6 +69,9 @@ class DeliveryModel {
   // No delivery starts within `duration`, and then all threads start one.
   // Every node lists tmp/ after `listing_delay`, which merges its buckets if they are idle.
   void suspend_deliveries(Duration duration, std::optional<Duration> listing_delay = {});
+  // Ends the deliveries, lists tmp/ on every node after `listing_delay`, and unmounts all nodes.
+  // They mount again after `duration`, and all threads start a delivery.
+  void restart_nodes(Duration duration, std::optional<Duration> listing_delay = {});
   // As run_deliveries, while the last node has `fault`. The latencies are those of the other nodes,
   // and with a rate they start when a delivery was due. stop_and_verify cannot follow a kill.
   std::vector<Duration> run_with_fault(Fault fault, Duration duration);
@@ -109,6 +115,9 @@ class DeliveryModel {
     std::map<uint32_t, std::map<std::string, Message>> messages;  // By mailbox and name.
   };
 
+  void mount_nodes();
+  void spawn_threads();
+  void spawn_listings(std::optional<Duration> delay);
   void wait_for_tasks();
   Task<> create_mailboxes(FileSystem& file_system, uint32_t first_index);
   uint32_t choose_mailbox();

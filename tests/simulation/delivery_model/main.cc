@@ -49,6 +49,7 @@ int run_program(int argc, char** argv) {
   uint32_t duration_seconds = 15;
   uint32_t idle_seconds = 0;
   std::optional<uint32_t> listing_second;
+  bool restarts_nodes = false;
   bool prints_counters = false;
   std::string fault;
   CLI::App app("Delivers mail in simulated time, with free CPU and bandwidth.");
@@ -60,6 +61,9 @@ int run_program(int argc, char** argv) {
   app.add_option("--threads", options.threads_per_mount, "Delivering threads for each mount")
       ->check(CLI::Range(1, 64));
   app.add_option("--round-trip", options.round_trip_us, "Microseconds between any two hosts");
+  app.add_option("--array-packet", options.array_packet_us,
+                 "Microseconds for each packet of the block server");
+  app.add_option("--lock-packet", options.lock_packet_us, "The same for each lock server");
   app.add_option("--flush", options.flush_us, "Microseconds for a durable write");
   app.add_option("--request", options.request_us, "Microseconds between two FUSE requests");
   auto* const names = app.add_option("--names", options.name_count,
@@ -91,6 +95,7 @@ int run_program(int argc, char** argv) {
   app.add_option("--duration", duration_seconds, "Simulated seconds");
   app.add_option("--idle", idle_seconds, "Then pause for this many seconds, and run again");
   app.add_option("--list-after", listing_second, "List tmp/ after this many seconds of --idle");
+  app.add_flag("--restart", restarts_nodes, "The nodes are unmounted for --idle");
   app.add_flag("--preload", options.uses_rename_ioctl, "Rename outside the serial section");
   app.add_flag("--no-coalescing", options.optimizations.disables_rename_coalescing,
                "Make every rename take its turn at the target's bucket");
@@ -106,7 +111,7 @@ int run_program(int argc, char** argv) {
   const uint32_t last_second = idle_seconds > 0 ? 2 * duration_seconds : duration_seconds;
   for (uint32_t second = 1; second <= last_second; ++second) {
     if (second == duration_seconds + 1) {
-      model.suspend_deliveries(
+      (model.*(restarts_nodes ? &DeliveryModel::restart_nodes : &DeliveryModel::suspend_deliveries))(
           std::chrono::seconds(idle_seconds),
           listing_second ? std::optional(std::chrono::seconds(*listing_second)) : std::nullopt);
     }
