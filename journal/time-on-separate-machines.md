@@ -125,3 +125,10 @@ the longest delivery took 0.7 s. It models neither the nodes' restart between ru
 
 The array's and the lock servers' machines pay 26 to 39 µs for a small request, whatever the filesystem does. So the rate follows the packets: the best row has 1.8 for a delivery, and the worst 32.
 One host name needs two lock round trips, and `stoppable` seven pings, of which concurrent calls share only a part.
+
+## Third question
+
+The simulator now charges the servers' machines for each packet (26 and 40 µs) and restarts the nodes. The returning load still had at most 0.53 s in six runs. 32 node processes on one busy machine,
+whose kernel cannot delay packets, had 1.9 s with and without the pause, and were short of CPU throughout.
+
+Which lock do the deliveries of 3 to 7 s wait for, and does a fix remove them? The stall was seen only with 64 machines for the nodes and four for the servers, so the cluster is the same as above.
