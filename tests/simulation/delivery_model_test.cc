@@ -132,6 +132,24 @@ TEST_F(DeliveryModelTest, RootThatFillsInItsFirstTurnsBecomesParallelToo) {
   EXPECT_GT(model.run_deliveries(250ms).size(), 500);
 }
 
+// The 3,000 long names have nearly filled all buckets below two indexes. One split at a time below
+// each allows about 200 deliveries a second. See journal/bugs/450-index-convoy.md.
+TEST_F(DeliveryModelTest, BucketsThatFillUpTogetherAreSplitInParallel) {
+  DeliveryModel model({.node_count = 32,
+                       .mounts_per_node = 4,
+                       .threads_per_mount = 2,
+                       .round_trip_us = 6000,
+                       .prefill_count = 3000,
+                       .name_padding_bytes = 190,
+                       .changes_name = true,
+                       .has_continuous_clocks = true});
+  model.run_deliveries(1s);
+  const std::vector<Duration> latencies = model.run_deliveries(1s);
+  ASSERT_GT(latencies.size(), 2000);
+  EXPECT_LT(latencies.back(), 1500ms);
+  model.stop_and_verify();
+}
+
 // The writers return around the end of the shared periods, and then well after it.
 TEST_F(DeliveryModelTest, EndOfASharedPeriodDelaysNoWriterForLong) {
   DeliveryModel model(

@@ -25,7 +25,8 @@ class SimulatedNetwork {
 
   // One-way latency.
   void set_latency(const LatencyDistribution& latency) { latency_ = latency; }
-  // The segments that `host` sends and receives share one queue, in which each takes `segment_time`.
+  // The segments that `host` sends and receives share one queue, in which each takes
+  // `segment_time`.
   void set_segment_time(const std::string& host, Duration segment_time) {
     host_queues_[host].segment_time = segment_time;
   }

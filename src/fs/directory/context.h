@@ -13,9 +13,11 @@ namespace tandemfs {
 inline constexpr size_t kMaxListedFileCount = 131072;
 
 struct DirectoryContext : AllocationContext {
-  // Only a root's holder asks for retries, usually because it has started a shared period.
+  // A root's holder usually asks for retries because it has started a shared period.
   void handle_lock_retry(ResourceId resource) final {
-    hints.set_shared(get_resource_address(resource), true);
+    if (get_resource_class(resource) != ResourceClass::kIndex) {
+      hints.set_shared(get_resource_address(resource), true);
+    }
   }
 
   virtual void handle_listing_start(InodeId directory) = 0;

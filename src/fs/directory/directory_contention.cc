@@ -75,13 +75,6 @@ uint64_t get_max_split_count(const DirectoryContext& session, uint64_t page_coun
          (kBlockBytes + page_count * kNewPageRecordBytes);
 }
 
-// Returns last_hash - first_hash of a child of `parent`.
-uint64_t get_child_width(const DirectoryNode& parent, const Children& children, size_t index) {
-  const bool is_last = index + 1 == children.size();
-  return (is_last ? parent.last_hash : children[index + 1].first_hash - 1) -
-         children[index].first_hash;
-}
-
 // The widths of the buckets directly below `parent` that have at least `min_width`, by child index.
 std::map<size_t, uint64_t> list_bucket_widths(const DirectoryNode& parent, uint64_t min_width) {
   const Children children = decode_children(parent).value_or(Children());
@@ -141,33 +134,16 @@ Status split_with_siblings(const Directory& directory, DirectoryNode& parent, si
 // The indexes show the bucket's width, so only the split itself waits in its queue.
 Task<> split_bucket(DirectoryContext& session, InodeId id, BucketSplit split) {
   const auto step = [=](const Directory& directory) -> Result<bool> {
-    std::vector<DirectoryNode> indexes;
-    indexes.emplace_back(TRY(directory.read_root(LockMode::kShared)));
-    if (indexes.front().has_children == 0) {
+    IndexPath path = TRY(read_index_path(directory, split.hash));
+    if (path.indexes.empty() || path.bucket_width < split.width) {
       return true;
     }
-    size_t index = 0;
-    for (;;) {
-      const Children children = TRY(indexes.back().get_children());
-      index = find_child_index(children, split.hash);
-      const DirectoryChild child = children[index];
-      if (get_child_width(indexes.back(), children, index) < split.width) {
-        return true;
-      }
-      if (!child.is_index) {
-        break;
-      }
-      indexes.emplace_back(TRY(directory.read_child(child, LockMode::kShared)));
-      if (!indexes.back().covers_hash(split.hash) || indexes.size() == kMaxDirectoryDepth) {
-        return report_corrupt_page(child.address);
-      }
-    }
-    const bool has_capacity =
-        TRY(ensure_index_capacity(directory, indexes, split.ways - 1, SplitCause::kContention));
+    const bool has_capacity = TRY(
+        ensure_index_capacity(directory, path.indexes, split.ways - 1, SplitCause::kContention));
     if (!has_capacity) {
       return false;
     }
-    TRY(split_with_siblings(directory, indexes.back(), index, split));
+    TRY(split_with_siblings(directory, path.indexes.back(), path.child_index, split));
     directory.get_transaction().run_after_commit([] { contention_split_count.add(); });
     return true;
   };

@@ -11,11 +11,15 @@ Counter split_count("fs.directory_splits");
 Counter index_split_count("fs.directory_index_splits");
 Counter added_level_count("fs.directory_levels_added_below_root");
 Counter partial_level_count("fs.directory_partial_levels");
+Counter contended_index_count("fs.directory_contended_index_splits");
 
 static_assert(kContentionSplitWays <= SlotAllocator::kMaxPageRunCount);
 constexpr uint64_t kAddedLevelWays = 4;
 // Enough for 10^9 buckets. Merges can leave a deep and narrow tree, which must not grow deeper.
 constexpr size_t kMaxSharedIndexDepth = 6;
+// An index for which this many other nodes are queued moves its buckets into several new ones.
+constexpr uint32_t kLongIndexQueueLength = 3;
+constexpr size_t kMinBucketsPerNewIndex = 4;
 
 using Children = std::vector<DirectoryChild>;
 
@@ -191,6 +195,45 @@ Status add_level(const Directory& directory, DirectoryNode& node, size_t depth, 
   return {};
 }
 
+// Acquires the last of `indexes`, which start at the root, for a change. A change of the tree can
+// make the requests in its queue needless, so they accept a retry. A transaction that has been
+// granted a higher index meanwhile would block that whole subtree, and restarts without it.
+Status lock_index(const Directory& directory, std::span<const DirectoryNode> indexes) {
+  Transaction& transaction = directory.get_transaction();
+  for (size_t level = 1; level + 1 < indexes.size(); ++level) {
+    const LockGuard& guard = transaction.get_guard(indexes[level].resource);
+    if (guard.get_mode() == LockMode::kExclusive) {
+      guard.record_overwrite(std::string(kRetryKey));
+      return directory.restart_without_locks();
+    }
+  }
+  transaction.allow_retry(indexes.back().resource);
+  return transaction.acquire_lock(indexes.back().resource, LockMode::kExclusive);
+}
+
+// Buckets of equal width fill up, or become contended, at the same time. Their splits take several
+// round trips each, and exclude each other and the readers of `index`. Returns whether it has
+// divided them among new indexes. See journal/bugs/450-index-convoy.md.
+Result<bool> split_contended_index(Transaction& transaction, DirectoryNode& index) {
+  const LockGuard& guard = transaction.get_guard(index.resource);
+  const Children children = TRY(index.get_children());
+  const uint64_t max_part_count =
+      std::min(children.size() / kMinBucketsPerNewIndex, kContentionSplitWays);
+  if (guard.get_waiting_writer_count() < kLongIndexQueueLength ||
+      max_part_count < kAddedLevelWays ||
+      std::ranges::any_of(children, [](const DirectoryChild& child) { return child.is_index; })) {
+    return false;
+  }
+  const uint64_t part_count = TRY(transaction.claim_units(ChunkKind::kPages, max_part_count));
+  if (part_count < kAddedLevelWays) {
+    return false;
+  }
+  TRY(split_node(transaction, index, index, part_count, SplitCause::kContention));
+  transaction.get_guard(index.resource).record_overwrite(std::string(kRetryKey));
+  transaction.run_after_commit([] { contended_index_count.add(); });
+  return true;
+}
+
 }  // namespace
 
 Status split_node(Transaction& transaction, DirectoryNode& parent, DirectoryNode& node,
@@ -265,7 +308,18 @@ Result<bool> ensure_index_capacity(const Directory& directory, std::span<Directo
   DirectoryNode& root = indexes.front();
   const bool is_shared = root.is_shared();
   Transaction& transaction = directory.get_transaction();
-  if (is_shared && end == 1 && indexes.size() > 1 && indexes.size() < kMaxSharedIndexDepth) {
+  const bool adds_level_below_root =
+      is_shared && end == 1 && indexes.size() > 1 && indexes.size() < kMaxSharedIndexDepth;
+  if (const size_t depth = adds_level_below_root ? 2 : end; depth > 1) {
+    TRY(lock_index(directory, indexes.first(depth)));
+    if (depth == indexes.size() && depth + 1 < kMaxSharedIndexDepth) {
+      const bool is_split = TRY(split_contended_index(transaction, indexes.back()));
+      if (is_split) {
+        return false;
+      }
+    }
+  }
+  if (adds_level_below_root) {
     TRY(add_level(directory, indexes[1], 1, kAddedLevelWays, cause));
     transaction.run_after_commit([] { added_level_count.add(); });
     return false;

@@ -25,7 +25,7 @@ Status split_buckets(const Directory& directory, DirectoryNode& parent,
                      std::optional<uint64_t> group_hash = {});
 
 // Returns true if the last of `indexes`, which start at the root, can take `child_count` more
-// children. Otherwise it splits one of them.
+// children, and few other nodes are queued for it. Otherwise it splits one of them.
 Result<bool> ensure_index_capacity(const Directory& directory, std::span<DirectoryNode> indexes,
                                    size_t child_count, SplitCause cause);
 

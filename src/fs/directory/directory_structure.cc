@@ -24,35 +24,61 @@ Task<Status> restructure_directory(DirectoryContext& session, InodeId id, Restru
   co_return {};
 }
 
+uint64_t get_child_width(const DirectoryNode& parent, std::span<const DirectoryChild> children,
+                         size_t index) {
+  const bool is_last = index + 1 == children.size();
+  return (is_last ? parent.last_hash : children[index + 1].first_hash - 1) -
+         children[index].first_hash;
+}
+
+Result<IndexPath> read_index_path(const Directory& directory, uint64_t hash) {
+  IndexPath path;
+  DirectoryNode node = TRY(directory.read_root(LockMode::kShared));
+  while (node.has_children != 0) {
+    const std::vector<DirectoryChild> children = TRY(node.get_children());
+    path.child_index = find_child_index(children, hash);
+    path.child = children[path.child_index];
+    path.bucket_width = get_child_width(node, children, path.child_index);
+    path.indexes.push_back(std::move(node));
+    if (!path.child.is_index) {
+      break;
+    }
+    node = TRY(directory.read_child(path.child, LockMode::kShared));
+    if (!node.covers_hash(hash) || path.indexes.size() + 1 == kMaxDirectoryDepth) {
+      return report_corrupt_page(path.child.address);
+    }
+  }
+  return path;
+}
+
 Task<Status> split_full_bucket(DirectoryContext& session, InodeId id, uint64_t hash,
-                               size_t name_bytes) {
+                               uint64_t bucket_width, size_t name_bytes) {
   const size_t entry_bytes = DirectoryEntry().get_encoded_bytes() + name_bytes;
-  bool was_root_full = false;
   const auto step = [&](const Directory& directory) -> Result<bool> {
     Transaction& transaction = directory.get_transaction();
-    // If another split came first, leave the root's queue without waiting for any other page.
-    if (std::exchange(was_root_full, false)) {
-      const DirectoryNode root = TRY(directory.read_root(LockMode::kShared));
-      if (root.has_children != 0) {
-        return false;
-      }
+    // For a contended index. A later wait for them would give up the turn at its lock.
+    if (session.hints.is_shared(directory.inode.directory_root_address)) {
+      TRY(transaction.claim_units(ChunkKind::kPages, kContentionSplitWays));
     }
-    std::vector<DirectoryNode> path = TRY(directory.read_path(hash));
-    DirectoryNode& bucket = path.back();
-    if (bucket.items.size() + entry_bytes <= DirectoryPage::kCapacity) {
+    IndexPath path = TRY(read_index_path(directory, hash));
+    // If another split came first, leave the queue without waiting for any other page.
+    if (path.bucket_width != bucket_width) {
       return true;
     }
-    const auto indexes = std::span(path).first(path.size() - 1);
-    was_root_full = indexes.empty();
-    if (!indexes.empty()) {
+    const bool is_root = path.indexes.empty();
+    if (!is_root) {
       const bool has_capacity =
-          TRY(ensure_index_capacity(directory, indexes, 1, SplitCause::kCapacity));
+          TRY(ensure_index_capacity(directory, path.indexes, 1, SplitCause::kCapacity));
       if (!has_capacity) {
         return false;
       }
     }
-    TRY(split_node(transaction, indexes.empty() ? bucket : indexes.back(), bucket, 2,
-                   SplitCause::kCapacity));
+    DirectoryNode bucket = TRY(is_root ? directory.read_root(LockMode::kShared)
+                                       : directory.read_child(path.child, LockMode::kExclusive));
+    if (bucket.items.size() + entry_bytes > DirectoryPage::kCapacity) {
+      TRY(split_node(transaction, is_root ? bucket : path.indexes.back(), bucket, 2,
+                     SplitCause::kCapacity));
+    }
     return true;
   };
   co_return co_await restructure_directory(session, id, step);

@@ -48,9 +48,9 @@ Status set_directory_entry(const Directory& directory, HashedName name,
     if (bucket.role == DirectoryRole::kRoot) {
       split_full_root_before_its_queue(directory);
     }
-    return transaction.restart_after([&session, id, hash, name_bytes = name.text.size()] {
-      return split_full_bucket(session, id, hash, name_bytes);
-    });
+    return transaction.restart_after(std::bind_front(split_full_bucket, std::ref(session), id, hash,
+                                                     bucket.last_hash - bucket.first_hash,
+                                                     name.text.size()));
   }
 
   const DirectoryView root =

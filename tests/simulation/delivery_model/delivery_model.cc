@@ -233,8 +233,9 @@ std::string DeliveryModel::make_name(uint64_t id, size_t node) const {
   } else if (options_.host_part == HostPart::kRandom) {
     host_number = std::to_string(id);
   }
-  return fmt::format("1700000000{}R{:016x}.mx{}.mail.example",
-                     options_.host_part == HostPart::kNone ? '_' : '.', id, host_number);
+  return fmt::format("1700000000{}R{:016x}{}.mx{}.mail.example",
+                     options_.host_part == HostPart::kNone ? '_' : '.', id,
+                     std::string(options_.name_padding_bytes, 'P'), host_number);
 }
 
 uint32_t DeliveryModel::choose_mailbox() {

@@ -45,6 +45,7 @@ class DeliveryModel {
     bool moves_to_cur = false;  // A consumer renames the message first.
     uint32_t rate = 0;          // Deliveries a second; 0 for a closed loop.
     HostPart host_part = HostPart::kCommon;
+    uint32_t name_padding_bytes = 0;
     bool changes_name = false;  // The final name differs from the temporary one.
     bool has_continuous_clocks = false;
     bool uses_link = false;  // Links and unlinks, as Postfix does, instead of renaming.

@@ -81,6 +81,8 @@ int run_program(int argc, char** argv) {
       ->excludes(names);
   app.add_flag("--move-to-cur", options.moves_to_cur, "Consumers rename each message first");
   app.add_option("--rate", options.rate, "Deliveries a second; 0 for a closed loop");
+  app.add_option("--name-padding", options.name_padding_bytes, "Further bytes in each file name")
+      ->check(CLI::Range(0, 192));
   app.add_flag("--change-name", options.changes_name, "Deliver under another name");
   using enum DeliveryModel::HostPart;
   const std::map<std::string, DeliveryModel::HostPart> host_parts = {{"none", kNone},
@@ -111,9 +113,13 @@ int run_program(int argc, char** argv) {
   const uint32_t last_second = idle_seconds > 0 ? 2 * duration_seconds : duration_seconds;
   for (uint32_t second = 1; second <= last_second; ++second) {
     if (second == duration_seconds + 1) {
-      (model.*(restarts_nodes ? &DeliveryModel::restart_nodes : &DeliveryModel::suspend_deliveries))(
-          std::chrono::seconds(idle_seconds),
-          listing_second ? std::optional(std::chrono::seconds(*listing_second)) : std::nullopt);
+      const std::chrono::seconds duration(idle_seconds);
+      const std::optional<std::chrono::seconds> listing_delay(listing_second);
+      if (restarts_nodes) {
+        model.restart_nodes(duration, listing_delay);
+      } else {
+        model.suspend_deliveries(duration, listing_delay);
+      }
     }
     const auto counters = Counter::get_all_values();
     const std::vector<Duration> latencies = model.run_deliveries(std::chrono::seconds(1));
