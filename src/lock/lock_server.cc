@@ -115,6 +115,7 @@ Task<Status> run_lock_server(Network& network, ClusterConfig config, uint32_t se
   ExpiredHoldSender hold_sender(network, config);
   LockService locks(membership->get_view_tracker(), server_id, membership->get_instance(),
                     config.lease, options, &hold_sender);
+  membership->set_message_counter([&locks] { return locks.get_received_message_count(); });
   const ConnectionDispatcher dispatcher(*listener, *membership, locks,
                                         options.max_connection_count);
   spdlog::info("lock server {} listens on {}", server_id, listener->get_endpoint().to_string());

@@ -29,6 +29,7 @@ class LockService {
   Task<> serve_connection(std::unique_ptr<Stream> stream);
 
   LockServerStatus get_status() const;
+  uint64_t get_received_message_count() const { return received_message_count_; }
 
  private:
   struct Connection;

@@ -88,6 +88,10 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     return marks_.get_problem();
   }
 
+  void set_message_counter(std::function<uint64_t()> counter) override {
+    count_messages_ = std::move(counter);
+  }
+
   std::vector<MemberReport> report_members() override {
     std::vector<MemberReport> reports;
     for (const auto& [peer_id, peer] : peers_.get_peers()) {
@@ -269,7 +273,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   }
 
   void stand_aside_while_slow() {
-    const bool is_slow = slowness_monitor_.should_stand_aside();
+    const bool is_slow = slowness_monitor_.should_stand_aside(count_messages_());
     if (std::exchange(is_handing_over_, is_slow) != is_slow) {
       spdlog::warn("lock server {} {}", server_id_,
                    is_slow ? "hands its shards over, because most nodes find it slow"
@@ -395,6 +399,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   MarkKeeper marks_;
   FinalHeartbeatKeeper final_heartbeats_;
   StandbyWitness standby_witness_;
+  std::function<uint64_t()> count_messages_ = [] { return uint64_t{0}; };
   SlownessMonitor slowness_monitor_{peers_, timing_, server_id_};
   Coordinator* coordinator_ = nullptr;
   bool has_connected_ = false;

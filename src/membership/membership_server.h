@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "membership/mark_keeper.h"
 #include "membership/member_report.h"
 #include "membership/view_tracker.h"
@@ -26,6 +28,9 @@ class MembershipServer {
   // The random, nonzero identity of this process. The process owns a shard only if the view names
   // its id as the owner and has this value in lock_server_instances[id].
   virtual uint64_t get_instance() const = 0;
+
+  // `counter` returns how many lock messages this process has received. See SlownessMonitor.
+  virtual void set_message_counter(std::function<uint64_t()> counter) = 0;
 
   virtual std::vector<MemberReport> report_members() = 0;
   // Includes the nodes that wait for admission.

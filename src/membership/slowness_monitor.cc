@@ -4,16 +4,50 @@
 #include <utility>
 
 namespace tandemfs {
+namespace {
 
-bool SlownessMonitor::should_stand_aside() {
+using Seconds = std::chrono::duration<double>;
+
+// A lower rate saturates no machine. Virtual ones behind a tunnel reached 8,000 to 25,000.
+constexpr double kMinSaturatingMessageRate = 5000;
+// With three servers, the other two serve more than all three if one has less of their capacity.
+constexpr double kMinUsefulCapacityShare = 2.0 / 3;
+
+}  // namespace
+
+bool SlownessMonitor::should_stand_aside(uint64_t message_count) {
   const Duration now = peers_.get_listening_time();
-  const Duration elapsed = now - std::exchange(previous_time_, now);
+  const Duration elapsed = now - totals_.time;
+  totals_ = {now, message_count, totals_.tick_count + 1};
   slow_time_ = std::clamp(slow_time_ + (is_reported_slow() ? elapsed : -elapsed), Duration::zero(),
                           timing_.max_slow_time);
+  if (slow_time_ == timing_.max_slow_time && is_saturated()) {
+    slow_time_ = Duration::zero();
+  }
   if (slow_time_ == timing_.max_slow_time) {
     return_time_ = now + timing_.slow_server_penalty;
+  } else if (slow_time_ == Duration::zero() && now > onset_.time) {
+    const double weight = std::min(Seconds(now - onset_.time) / timing_.lease, 1.0);
+    previous_message_rate_ += weight * (get_message_rate() - previous_message_rate_);
+    onset_ = totals_;
   }
   return now < return_time_ && peers_.has_responsive_successor();
+}
+
+double SlownessMonitor::get_message_rate() const {
+  return static_cast<double>(totals_.message_count - onset_.message_count) /
+         Seconds(totals_.time - onset_.time).count();
+}
+
+// A closed loop queues at the weakest of the servers, however small the difference is. That one
+// still runs on time and serves as many messages as before, so its load would saturate the others.
+bool SlownessMonitor::is_saturated() const {
+  const Duration tick_delay =
+      (totals_.time - onset_.time) / (totals_.tick_count - onset_.tick_count) -
+      timing_.tick_interval;
+  return tick_delay < timing_.slow_round_trip / 2 &&
+         get_message_rate() >=
+             std::max(kMinSaturatingMessageRate, kMinUsefulCapacityShare * previous_message_rate_);
 }
 
 bool SlownessMonitor::is_reported_slow() {

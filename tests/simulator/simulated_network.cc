@@ -214,7 +214,7 @@ Duration SimulatedNetwork::enqueue_segment(const std::string& host) {
   HostQueue& queue = found->second;
   const Duration now = simulator_.get_elapsed_time();
   queue.end_time = std::max(queue.end_time, now) + queue.segment_time;
-  return queue.end_time - now;
+  return queue.end_time - now + queue.delay;
 }
 
 void SimulatedNetwork::transmit_segment(const SocketPointer& destination, Bytes segment) {

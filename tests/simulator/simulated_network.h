@@ -30,6 +30,10 @@ class SimulatedNetwork {
   void set_segment_time(const std::string& host, Duration segment_time) {
     host_queues_[host].segment_time = segment_time;
   }
+  // Each of those segments also waits this long, as it would behind other traffic.
+  void set_queue_delay(const std::string& host, Duration delay) {
+    host_queues_[host].delay = delay;
+  }
 
   void partition(const std::string& first_host, const std::string& second_host);
   void partition_one_way(const std::string& source_host, const std::string& destination_host);
@@ -56,6 +60,7 @@ class SimulatedNetwork {
 
   struct HostQueue {
     Duration segment_time{};
+    Duration delay{};
     Duration end_time{};  // Of the last queued segment.
   };
 

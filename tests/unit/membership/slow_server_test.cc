@@ -36,11 +36,28 @@ class SlowServerTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  // From now on, server 0 counts `message_rate` lock messages a second.
+  void set_message_rate(int64_t message_rate) {
+    const auto counter = [this, message_rate, initial_count = count_messages_(),
+                          start_time = cluster.simulator.get_elapsed_time()] {
+      return initial_count +
+             (cluster.simulator.get_elapsed_time() - start_time) * message_rate / 1s;
+    };
+    count_messages_ = counter;
+    cluster.get_server(0).membership->set_message_counter(counter);
+  }
+
+  // Server 0 runs on time, but its heartbeats take tens of milliseconds.
+  void congest_link() { cluster.network.set_queue_delay(TestCluster::get_server_host(0), 20ms); }
+
   bool is_in_view(uint32_t server_id) const {
     return cluster.disk.get_view().lock_server_instances[server_id] != 0;
   }
 
   TestCluster cluster{3, GetParam()};
+
+ private:
+  std::function<uint64_t()> count_messages_ = [] { return uint64_t{0}; };
 };
 
 TEST_P(SlowServerTest, LeavesTheViewOnceAndReturnsWhenItIsFast) {
@@ -70,6 +87,39 @@ TEST_P(SlowServerTest, ServersThatAreEquallySlowAllStay) {
   const uint64_t view_count = cluster.disk.get_view_count();
   run_slowly({0, 1, 2}, 30s);
   EXPECT_EQ(cluster.disk.get_view_count(), view_count);
+}
+
+TEST_P(SlowServerTest, SaturatedServerStays) {
+  set_message_rate(1000);
+  cluster.run_for(5s);
+  const uint64_t view_count = cluster.disk.get_view_count();
+  set_message_rate(20'000);
+  congest_link();
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.disk.get_view_count(), view_count);
+}
+
+TEST_P(SlowServerTest, ServerLeavesIfASlowLinkReducesItsRate) {
+  set_message_rate(60'000);
+  cluster.run_for(10s);
+  set_message_rate(20'000);
+  congest_link();
+  cluster.run_for(3s);
+  EXPECT_FALSE(is_in_view(0));
+}
+
+TEST_P(SlowServerTest, ServerWithLittleLoadLeavesIfItsLinkIsSlow) {
+  set_message_rate(1000);
+  congest_link();
+  cluster.run_for(3s);
+  EXPECT_FALSE(is_in_view(0));
+}
+
+TEST_P(SlowServerTest, ServerWithoutCpuLeavesAtAnyRate) {
+  set_message_rate(20'000);
+  cluster.run_for(5s);
+  run_slowly({0}, 3s);
+  EXPECT_FALSE(is_in_view(0));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowServerTest, testing::Range<uint64_t>(1, 7));
