@@ -132,3 +132,5 @@ The simulator now charges the servers' machines for each packet (26 and 40 µs) 
 whose kernel cannot delay packets, had 1.9 s with and without the pause, and were short of CPU throughout.
 
 Which lock do the deliveries of 3 to 7 s wait for, and does a fix remove them? The stall was seen only with 64 machines for the nodes and four for the servers, so the cluster is the same as above.
+
+They wait for [one index page](bugs/450-index-convoy.md). Does the fix hold on the same kind of cluster, and does a [saturated lock server](bugs/451-handover-under-saturation.md) keep its shards there?
