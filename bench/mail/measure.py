@@ -21,7 +21,8 @@ from pathlib import Path
 
 from messages import (LARGE_KEY_PREFIX, create_message, fetch_keys, read_maildir_keys, require_ok,
                       verify_message)
-from servers import Dovecot, Postfix, SubmissionClient, create_maildir
+from sender_pool import SenderPool
+from servers import MAIL_USER_ID, Dovecot, Postfix, create_maildir
 from volumes import Volume, create_temporary_directory, run_command, start_volume, wait_until
 
 DELIVERY_TIMEOUT_SECONDS = 300
@@ -49,6 +50,8 @@ class Benchmark:
         self.roots[0].mkdir(exist_ok=True)
         for path in (volume.mounts[0], self.roots[0]):
             path.chmod(options.ancestor_mode)
+            if options.ancestor_owner == "mail":
+                os.chown(path, MAIL_USER_ID, MAIL_USER_ID)
         all_users = [*self.users, "reader", "idler", "locked"]
         with ThreadPoolExecutor(options.sessions) as executor:
             list(executor.map(
@@ -87,36 +90,25 @@ class Benchmark:
     def deliver_messages(self, server: Postfix | Dovecot, key_prefix: str, recipients: list[str],
                          session_count: int, label: str | None = None) -> None:
         """Returns when each recipient's message is in its Maildir. Without `label`, is untimed."""
-        queue: collections.deque[tuple[str, bytes] | None] = collections.deque()
+        messages = []
         for index, user in enumerate(recipients):
             key = f"{key_prefix}-{self.options.seed}-{index}"
             self.expected_keys[user].append(key)
-            queue.append((user, create_message(key)))
-        queue.extend([None] * session_count)
+            messages.append((user, create_message(key)))
         initial_count = self.postfix.count_deliveries()
-        accepted_recipients: list[str] = []
-
-        def run_session(client: SubmissionClient) -> None:
-            with client:
-                while item := queue.popleft():
-                    client.submit_message(*item)
-                    accepted_recipients.append(item[0])
-
-        def has_delivered(count: int) -> bool:
-            for session in sessions:
-                if session.done():
-                    session.result()
-            if server is self.postfix:
-                return self.postfix.count_deliveries() - initial_count >= count
-            return len(accepted_recipients) >= count
-
-        clients = [server.connect_sender() for _ in range(session_count)]
         # The few largest messages can take longer than all others together.
         bulk_count = math.ceil(len(recipients) * 0.95)
-        with ThreadPoolExecutor(session_count) as executor:
+        with SenderPool(server.connect_sender, messages, session_count) as senders:
+
+            def has_delivered(count: int) -> bool:
+                accepted_count = senders.get_accepted_count()
+                if server is self.postfix:
+                    return self.postfix.count_deliveries() - initial_count >= count
+                return accepted_count >= count
+
             with self.measure_step(label, len(recipients)) if label else contextlib.nullcontext():
                 start_time = time.monotonic()
-                sessions = [executor.submit(run_session, client) for client in clients]
+                senders.start_sending()
                 wait_until(lambda: has_delivered(bulk_count), "delivery", DELIVERY_TIMEOUT_SECONDS)
                 bulk_rate = bulk_count / (time.monotonic() - start_time)
                 wait_until(lambda: has_delivered(len(recipients)), "delivery",
@@ -276,8 +268,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--idle-messages", type=int, default=10)
     parser.add_argument("--mailboxes", type=int, default=200)
     parser.add_argument("--sessions", type=int, default=16)
+    parser.add_argument("--ancestor-owner", choices=["root", "mail"], default="root",
+                        help="the user who owns the directories above the users' homes")
     parser.add_argument("--ancestor-mode", type=lambda text: int(text, 8), default=0o755,
-                        help="the mode of the directories above the users' homes")
+                        help="the mode of those directories")
     parser.add_argument("--flat", action="store_true",
                         help="a Maildir is MOUNT/USER instead of MOUNT/mail/USER/Maildir")
     parser.add_argument("--server-nodes", type=int, default=1,

@@ -5,6 +5,7 @@
 # limits each run of the benchmark, with its preparation and verification (default: 300 s).
 # CLUSTER_OPTIONS are added to every `cluster up`, such as `--clock-mode stoppable`.
 # GENERATOR is the program that runs the benchmark, so that two builds can get the same load.
+# With PRELOAD=1, it renames through the preload library.
 #
 # Two settings model separate machines. With SERVER_CPU_COUNT, the servers get that many CPUs, and
 # each node is bound to one of the others, together with the generator's threads for its mounts.
@@ -85,6 +86,7 @@ select_rename_method() {
   esac
   method_options=(--mounts-per-node "$mount_count" ${preload_library:+--rename-ioctl=on})
 }
+if [[ ${PRELOAD:-} == 1 ]]; then select_rename_method ioctl 1; fi
 
 # Prints the sum of each counter over the nodes, or over the daemons whose names start with
 # COUNTER_ROLE, and their CPU time, as lines of NAME=VALUE.
