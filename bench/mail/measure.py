@@ -280,7 +280,14 @@ def parse_options() -> argparse.Namespace:
     for server in ("postfix", "dovecot"):
         parser.add_argument(f"--{server}", action="append", default=[], metavar="SETTING",
                             help="a line to add to its configuration, with braces doubled")
+    parser.add_argument("--tuned", action="store_true",
+                        help="use the layout and the settings that docs/mail-servers.md advises")
     options = parser.parse_args()
+    if options.tuned:
+        options.flat, options.ancestor_owner = True, "mail"
+        options.dovecot.append("mailbox_list_index = no")
+        options.postfix += ["initial_destination_concurrency = 100",
+                            "virtual_destination_concurrency_limit = 100"]
     if options.system == "ext4" and options.server_nodes != 1:
         parser.error("--server-nodes needs --system tandemfs")
     return options
