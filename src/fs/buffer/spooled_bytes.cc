@@ -116,9 +116,16 @@ void SpooledBytes::free_slots() {
   }
 }
 
-Result<Bytes> SpooledBytes::read_bytes() const {
-  return slot_offsets_.empty() ? resident_bytes_
-                               : spool.file->read_slots(slot_offsets_, byte_count_);
+Result<Bytes> SpooledBytes::read_bytes() const { return read_from_slot(0, byte_count_); }
+
+Result<Bytes> SpooledBytes::read_from_slot(size_t slot_index, size_t byte_count) const {
+  if (slot_offsets_.empty()) {
+    const uint8_t* const start = resident_bytes_.data() + slot_index * kSlotBytes;
+    return Bytes(start, start + byte_count);
+  }
+  const size_t slot_count = (byte_count + kSlotBytes - 1) / kSlotBytes;
+  return spool.file->read_slots(std::span(slot_offsets_).subspan(slot_index, slot_count),
+                                byte_count);
 }
 
 }  // namespace tandemfs

@@ -19,6 +19,8 @@ class SpooledBytes {
   ~SpooledBytes();
 
   Result<Bytes> read_bytes() const;
+  // Returns the `byte_count` bytes from offset `slot_index` * kSlotBytes, which must exist.
+  Result<Bytes> read_from_slot(size_t slot_index, size_t byte_count) const;
 
   // The memory of all instances of this thread.
   static uint64_t get_resident_bytes();

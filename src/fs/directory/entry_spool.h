@@ -20,15 +20,20 @@ class EntrySpool {
   uint64_t get_entry_count() const { return entry_count_; }
 
  private:
+  // The entries of one read, in one slot of a batch.
   struct Segment {
     uint64_t last_cookie = 0;
-    SpooledBytes bytes;
+    size_t batch_index = 0;
+    size_t slot_index = 0;
+    size_t byte_count = 0;
   };
 
-  void close_segment();
+  Status start_segment();
+  void close_batch();
 
   std::vector<Segment> segments_;
-  Bytes open_segment_;
+  std::vector<SpooledBytes> batches_;
+  Bytes open_batch_;  // Unless it is empty, it ends with the last segment.
   uint64_t last_cookie_ = 0;
   uint64_t entry_count_ = 0;
 };
