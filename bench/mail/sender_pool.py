@@ -3,7 +3,7 @@ interpreter's lock does not limit their rate."""
 
 import multiprocessing
 from collections.abc import Callable
-from typing import Self
+from typing import Any, Self
 
 from servers import CLIENT_TIMEOUT_SECONDS, SubmissionClient
 
@@ -14,7 +14,8 @@ class SenderPool:
         """Each of `messages` is a user and a content."""
         context = multiprocessing.get_context("fork")
         self._connect_sender, self._messages = connect_sender, messages
-        self._next_index, self._accepted_count = context.Value("i"), context.Value("i")
+        self._next_index: Any = context.Value("i")
+        self._accepted_count: Any = context.Value("i")
         self._connected, self._started = context.Barrier(session_count + 1), context.Event()
         self._processes = [context.Process(target=self._run_session, daemon=True)
                            for _ in range(session_count)]
