@@ -54,7 +54,8 @@ void print_row(const Json& row, std::string_view label) {
 }
 
 Status run_usage(const Arguments& arguments) {
-  const auto volume = TRY(MountedVolume::open(arguments.path, {}));
+  // Cached reads of all inodes would evict what the nodes use.
+  const auto volume = TRY(MountedVolume::open(arguments.path, {.bypasses_cache = true}));
   const UsageReport report =
       TRY(volume->get_loop().run(compute_usage(*volume, volume->get_directory())));
   const std::vector<Json> rows = list_rows(report, arguments.groups_by_owner);

@@ -241,6 +241,28 @@ TEST_F(ScrubTest, UsageHasEveryReturnedChangeAndCountsAHardLinkOnce) {
   EXPECT_EQ(query_usage(get_mount(0) / "top")["total"]["files"], 4);
 }
 
+TEST_F(ScrubTest, UsageNamesEachCorruptInodeOnceAndCountsTheOthers) {
+  const Path top = get_mount(0) / "top";
+  std::filesystem::create_directories(top / "corrupt-directory");
+  write_file(top / "corrupt-file", "x");
+  write_file(top / "intact", "content");
+  const std::array addresses = {get_status(top / "corrupt-directory").st_ino * kSectorBytes,
+                                get_status(top / "corrupt-file").st_ino * kSectorBytes};
+  restart_cluster();
+  std::ranges::for_each(addresses, [&](uint64_t address) { flip_image_byte(address); });
+  const ProcessResult result = run_command(make_tandemfs_command({"usage", "--json", top}));
+  std::ranges::for_each(addresses, [&](uint64_t address) { flip_image_byte(address); });
+  EXPECT_EQ(result.exit_code, 1);
+  for (const std::string& line :
+       {quote_path("top/corrupt-directory"), quote_path("top/corrupt-file")}) {
+    EXPECT_THAT(result.error_output, HasSubstr(line));
+    EXPECT_EQ(result.error_output.find(line), result.error_output.rfind(line));
+  }
+  EXPECT_EQ(nlohmann::json::parse(result.output)["total"],
+            nlohmann::json::parse(
+                R"({"bytes": 7, "allocated_bytes": 4096, "files": 1, "directories": 1})"));
+}
+
 TEST_F(ScrubTest, RefusesOtherUsersAndOtherDirectories) {
   const FileDescriptor directory = open_file(get_mount(0), O_RDONLY | O_DIRECTORY);
   LockedReadIoctl request{1, {LockedRange{.length = kSectorBytes}}};
