@@ -2,11 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_future.hpp>
+#include <future>
 #include <unordered_map>
 
 #include "block/storage/log_file.h"
 #include "block/storage/log_reader.h"
 #include "block/storage/volume_ownership.h"
+#include "runtime/wait.h"
 
 namespace tandemfs {
 namespace {
@@ -14,6 +19,8 @@ namespace {
 bool is_read_only(ImageAccess access) {
   return access == ImageAccess::kReadOnly || access == ImageAccess::kSnapshot;
 }
+
+constexpr size_t kReadThreadCount = 32;
 
 class ImageFile final : public OfflineImage {
  public:
@@ -57,16 +64,20 @@ class ImageFile final : public OfflineImage {
 
   uint64_t get_size() const override { return round_down(image_->get_size(), kSectorBytes); }
 
+  void start_read_threads() override {
+    CHECK(!ownership_);
+    read_threads_.emplace(kReadThreadCount);
+  }
+
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
-    CO_TRY(check_range(offset, length));
-    Bytes data(length);
-    CO_TRY(image_->read(offset, data));
-    for (uint64_t done = 0; done < length && !logged_sectors_.empty(); done += kSectorBytes) {
-      if (const auto entry = logged_sectors_.find(offset + done); entry != logged_sectors_.end()) {
-        std::ranges::copy(entry->second, &data[done]);
-      }
+    if (!read_threads_) {
+      co_return read_sectors(offset, length);
     }
-    co_return std::move(data);
+    std::future<Result<Bytes>> data = boost::asio::post(
+        *read_threads_,
+        boost::asio::use_future([=, this] { return read_sectors(offset, length); }));
+    co_await sleep_for(Duration::zero());  // Other tasks start their reads meanwhile.
+    co_return data.get();
   }
 
   Task<Status> write(uint64_t offset, ByteSpan data, Durability durability) override {
@@ -98,6 +109,18 @@ class ImageFile final : public OfflineImage {
   }
 
  private:
+  Result<Bytes> read_sectors(uint64_t offset, uint64_t length) const {
+    TRY(check_range(offset, length));
+    Bytes data(length);
+    TRY(image_->read(offset, data));
+    for (uint64_t done = 0; done < length && !logged_sectors_.empty(); done += kSectorBytes) {
+      if (const auto entry = logged_sectors_.find(offset + done); entry != logged_sectors_.end()) {
+        std::ranges::copy(entry->second, &data[done]);
+      }
+    }
+    return data;
+  }
+
   Status release_volume() {
     TRY(image_->sync());
     if (!log_damage_.empty() && *preparation_status_) {
@@ -194,6 +217,7 @@ class ImageFile final : public OfflineImage {
   std::optional<LogReader> log_reader_;
   // By image offset. They differ from the log's file where the reader has corrected a byte.
   std::unordered_map<uint64_t, std::array<uint8_t, kSectorBytes>> logged_sectors_;
+  std::optional<boost::asio::thread_pool> read_threads_;  // Last, because they use other members.
 };
 
 }  // namespace

@@ -23,6 +23,9 @@ class OfflineImage : public BlockDevice {
   virtual const std::string& get_log_damage() const = 0;
   // Whether that damage may include committed writes.
   virtual bool has_lost_writes() const = 0;
+  // Lets the reads of concurrent tasks overlap at the disk. They then suspend, and complete in the
+  // order of their calls. Requires ImageAccess::kReadOnly.
+  virtual void start_read_threads() = 0;
 };
 
 // The device's calls block and never suspend. It includes the writes that a block server which

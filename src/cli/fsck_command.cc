@@ -57,6 +57,7 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
                                                     : check_volume(*device, on_progress)));
   };
   if (!arguments.should_repair) {
+    device->start_read_threads();
     return RepairReport{.check = TRY(run_check())};
   }
   RepairReport report =

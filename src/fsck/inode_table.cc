@@ -8,7 +8,9 @@
 namespace tandemfs {
 namespace {
 
-constexpr size_t kChunkConcurrency = 4;
+// The extent nodes and xattr pages of one chunk's inodes are read one at a time.
+constexpr size_t kChunkConcurrency = 32;
+constexpr uint64_t kMaxReadBytes = kMebibyte;
 // Reading this much costs about as much as another request.
 constexpr uint64_t kMaxReadGapBytes = 128 * kKibibyte;
 
@@ -34,7 +36,8 @@ Task<Status> InodeTable::load_chunk(uint64_t chunk) {
   const std::vector<uint64_t> addresses = space_.list_unclaimed_inodes(chunk);
   for (std::span rest = addresses; !rest.empty();) {
     size_t count = 1;
-    while (count < rest.size() && rest[count] - rest[count - 1] <= kMaxReadGapBytes) {
+    while (count < rest.size() && rest[count] - rest[count - 1] <= kMaxReadGapBytes &&
+           rest[count] - rest.front() < kMaxReadBytes) {
       ++count;
     }
     CO_TRY(co_await load_inodes(rest.first(count), space_.get_default_kind(chunk)));
