@@ -27,6 +27,7 @@ struct Options {
   std::vector<pid_t> lock_server_pids;
   pid_t block_server_pid = 0;
   uint32_t node_count = 4;
+  uint32_t step_timeout_seconds = UINT32_MAX;
   ProbeOptions probe{.operation_count = 20'000, .concurrency = 64};
 };
 
@@ -95,12 +96,15 @@ void print_measurement(uint64_t file_count, const Measurement& measurement) {
 }
 
 Task<Result<Measurement>> populate_volume(Progress& progress, uint64_t batch_count,
-                                          const std::vector<pid_t>& node_pids) {
-  Measurement measurement{"populate",
-                          (batch_count - progress.finished_batch_count) * kFilesPerBatch};
+                                          Duration timeout, const std::vector<pid_t>& node_pids) {
+  const uint64_t first_batch = progress.finished_batch_count;
   const Instant start_time = get_time();
   progress.target_batch_count = batch_count;
-  while (progress.finished_batch_count < batch_count) {
+  while (progress.finished_batch_count <
+         std::max<uint64_t>(progress.target_batch_count, progress.started_batch_count)) {
+    if (get_time() - start_time > timeout) {
+      progress.target_batch_count = 0;
+    }
     for (const pid_t pid : node_pids) {
       if (waitpid(pid, nullptr, WNOHANG) != 0) {
         co_return make_error(EIO, fmt::format("node process {} has exited", pid));
@@ -108,7 +112,9 @@ Task<Result<Measurement>> populate_volume(Progress& progress, uint64_t batch_cou
     }
     co_await sleep_for(kPollInterval);
   }
-  measurement.duration = get_time() - start_time;
+  Measurement measurement{"populate",
+                          (progress.finished_batch_count - first_batch) * kFilesPerBatch,
+                          get_time() - start_time};
   std::ranges::transform(progress.costs, measurement.costs.begin(),
                          [](std::atomic<uint64_t>& cost) { return cost.exchange(0); });
   co_return measurement;
@@ -118,14 +124,16 @@ Task<Status> run_steps(Network& network, MountOptions mount_options, Options opt
                        Progress& progress, std::vector<pid_t> node_pids) {
   fmt::print("files, operation, rate/s, and for each operation: {}\n",
              fmt::join(kCostCounterNames, ", "));
-  for (const uint64_t file_count : options.file_counts) {
-    options.probe.batch_count = divide_rounding_up(file_count, kFilesPerBatch);
-    if (options.probe.batch_count <= progress.finished_batch_count) {
+  for (uint64_t file_count : options.file_counts) {
+    const uint64_t batch_count = divide_rounding_up(file_count, kFilesPerBatch);
+    if (batch_count <= progress.finished_batch_count) {
       co_return make_error(
           EINVAL, fmt::format("--files {} adds no batch of {} files", file_count, kFilesPerBatch));
     }
-    const Measurement population =
-        CO_TRY(co_await populate_volume(progress, options.probe.batch_count, node_pids));
+    const Measurement population = CO_TRY(co_await populate_volume(
+        progress, batch_count, std::chrono::seconds(options.step_timeout_seconds), node_pids));
+    options.probe.batch_count = progress.finished_batch_count;
+    file_count = options.probe.batch_count * kFilesPerBatch;
     print_measurement(file_count, population);
     const auto measurements = CO_TRY(co_await run_probes(network, mount_options, options.probe));
     for (const Measurement& measurement : measurements) {
@@ -181,10 +189,13 @@ int main(int argc, char** argv) try {
   tandemfs::scale::Options options;
   CLI::App app("Populate an empty volume, and measure operations and memory at each step");
   tandemfs::add_cluster_options(app, options.sources);
-  app.add_option("--files", options.file_counts, "Ascending file counts; a third is in /hot/new")
+  app.add_option("--files", options.file_counts, "Ascending file counts; a tenth is in /hot/new")
       ->delimiter(',')
       ->required();
   app.add_option("--nodes", options.node_count, "Populating nodes")->check(CLI::Range(1, 254));
+  app.add_option("--step-timeout", options.step_timeout_seconds,
+                 "Seconds after which a step adds no more files")
+      ->check(CLI::PositiveNumber);
   app.add_option("--operations", options.probe.operation_count, "Operations of a measurement")
       ->check(CLI::PositiveNumber);
   app.add_option("--concurrency", options.probe.concurrency, "Operations in flight on a node")

@@ -9,8 +9,8 @@
 
 namespace tandemfs::scale {
 
-inline constexpr uint64_t kHotFilesPerBatch = 200;
-inline constexpr uint64_t kMailboxFileCount = 400;
+inline constexpr uint64_t kHotFilesPerBatch = 60;
+inline constexpr uint64_t kMailboxFileCount = 540;
 inline constexpr uint64_t kFilesPerBatch = kHotFilesPerBatch + kMailboxFileCount;
 
 struct Directories {
