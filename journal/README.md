@@ -54,6 +54,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [Any free block serves inodes, pages and data](block-conversion.md)
 - [Extended attributes, ACLs and preallocation](extended-attributes.md)
 - [Large files](large-files.md)
+- [Large directories, long runs and many nodes](large-directories.md)
 - [Open, unlinked files on a full volume or in a full table](full-volumes.md)
 - [A reserve for root](root-reserve.md)
 

@@ -1,6 +1,7 @@
 #include "journal/pending_record.h"
 
 #include "base/counter.h"
+#include "format/directory_page.h"
 #include "format/page_delta.h"
 
 namespace tandemfs {
@@ -8,24 +9,43 @@ namespace {
 
 Counter delta_count("journal.deltas");
 Counter early_block_count("journal.blocks_home_with_record");
+Counter cold_page_count("journal.cold_pages");
+
+// The array's cache keeps a page for about this long at the peak. See journal/large-directories.md.
+constexpr int64_t kColdPageAgeNs = 2'000'000'000;
+
+// Whether `base` is a directory page that was unchanged for kColdPageAgeNs before `image`.
+bool is_cold_page(ByteSpan base, ByteSpan image) {
+  const auto get_change_time_ns = [](ByteSpan page) {
+    const auto fields = ByteReader(page.subspan(sizeof(PageHeader))).read_struct<DirectoryFields>();
+    return fields ? fields->contention_time_ns : 0;
+  };
+  return get_page_header(image).type == PageType::kDirectory &&
+         get_change_time_ns(image) - kColdPageAgeNs > get_change_time_ns(base);
+}
 
 void append_page(RecordEntry& entry, uint64_t volume_id, Bytes& output) {
   const ByteSpan image = *entry.content;
   const SharedBytes base = std::move(entry.base);
   const bool has_base = base && can_encode_delta(*base, image);
+  const size_t start = output.size();
   if (has_base && image.size() <= kSectorBytes) {
     // A short image stays whole, so that it depends on neither the disk nor another record.
     entry.sectors = get_sector_mask(0, std::max(base->size(), image.size()));
   } else if (has_base) {
-    const size_t start = output.size();
     entry.sectors = append_delta(*base, image, volume_id, output);
-    if (output.size() - start < image.size()) {
-      delta_count.add();
-      return;
-    }
-    output.resize(start);
   }
-  append_bytes(output, image);
+  if (output.size() > start && output.size() - start < image.size()) {
+    delta_count.add();
+  } else {
+    output.resize(start);
+    append_bytes(output, image);
+  }
+  // For a block that the array has not cached, each run of sectors is a disk write of its own.
+  if (has_base && is_cold_page(*base, image)) {
+    cold_page_count.add();
+    entry.sectors = kAllSectors;
+  }
 }
 
 }  // namespace

@@ -31,6 +31,11 @@ class GatedDevice final : public BlockDevice {
     }
     co_return co_await base_.write(offset, data, durability);
   }
+  Task<Status> write_sectors(uint64_t offset, ByteSpan block, SectorMask sectors,
+                             Durability durability) override {
+    last_partial_sectors_ = sectors;
+    return BlockDevice::write_sectors(offset, block, sectors, durability);
+  }
   Task<Status> flush() override { return base_.flush(); }
   Task<Status> discard(uint64_t offset, uint64_t length) override {
     return base_.discard(offset, length);
@@ -43,11 +48,14 @@ class GatedDevice final : public BlockDevice {
   void unblock_writes() { block_writes(nullptr); }
   // The writes issued since the previous call, blocked or not.
   std::vector<Write> take_writes() { return std::exchange(writes_, {}); }
+  // The sectors of the last write of a part of a block since the previous call, or kAllSectors.
+  SectorMask take_written_sectors() { return std::exchange(last_partial_sectors_, kAllSectors); }
 
  private:
   BlockDevice& base_;
   Predicate is_blocked_;
   std::vector<Write> writes_;
+  SectorMask last_partial_sectors_ = kAllSectors;
   WaitQueue waiters_;
 };
 

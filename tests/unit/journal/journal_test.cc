@@ -88,6 +88,27 @@ TEST_F(JournalTest, SmallChangeOfAPageTakesOneSectorOfTheRing) {
   EXPECT_TRUE(is_at_home(update));
 }
 
+TEST_F(JournalTest, ColdDirectoryPageGoesHomeWholeAndIsJournaledAsADelta) {
+  PageUpdate update = make_page(page, 2);
+  commit(*journal, {update});
+  simulator.run(journal->write_home(page));
+  const auto write_changed_page = [&](std::chrono::nanoseconds idle_time) {
+    device.take_writes();
+    DirectoryPage changed = DirectoryPage::decode(*update.image).value();
+    changed.items[1000] ^= 1;
+    changed.contention_time_ns += idle_time.count();
+    const uint64_t version = get_page_header(*update.image).version + 1;
+    update = {page, seal_update(page, version, changed.encode()).image, update.image};
+    commit(*journal, {update});
+    EXPECT_EQ(device.take_writes().at(0).length, kSectorBytes);
+    simulator.run(journal->write_home(page));
+    EXPECT_TRUE(is_at_home(update));
+    return device.take_written_sectors();
+  };
+  EXPECT_EQ(write_changed_page(1s), 0b101);
+  EXPECT_EQ(write_changed_page(3s), kAllSectors);
+}
+
 TEST_F(JournalTest, ReplayReportsAPageThatIsOlderThanTheBaseOfItsDelta) {
   store_page(make_page(page, 2));
   PageUpdate update = make_page(page, 3);
