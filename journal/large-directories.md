@@ -46,7 +46,7 @@ Writes in place for a delivery, from a trace of three checkpoints. The set-up is
 | A directory page that has been unchanged for 2 s goes home whole. Its journal record keeps the delta | 0.82 | 0.22 | 1.12 |
 | Also, a checkpoint rewrites up to 4 cached blocks between two dirty ones | 0.76 | 0.07 | 0.91 |
 
-The first costs about 2 kB more on the network and in the log for a cold bucket. The second wrote 0.4 more blocks for a delivery here. It uses only blocks that this process has written, so it allocates nothing.
+The first costs about 2 kB more on the network and in the log for a cold bucket. The second wrote 0.4 more blocks for a delivery here. It uses only blocks that this process has written, so it fills no hole.
 
 | Not built | Reason |
 | --- | --- |

@@ -14,6 +14,7 @@ namespace {
 Counter full_cache_counter("block.storage.full_cache_waits");
 Counter released_block_counter("block.storage.released_dirty_blocks");
 Counter image_write_counter("block.storage.image_writes");
+Counter gap_block_counter("block.storage.gap_blocks");
 Counter image_byte_counter("block.storage.image_written_bytes");
 
 // Smaller shards would fill unevenly, and one full shard stops all writes to it.
@@ -26,6 +27,9 @@ constexpr size_t kBatchBlockCount = 256;
 constexpr uint64_t kBatchBytes = kBatchBlockCount * kBlockBytes;
 // A longer read is of a large file or a journal, and would only displace metadata.
 constexpr uint64_t kMaxCachedReadBytes = 128 * kKibibyte;
+// A separate write costs the disk about as much time as 6 to 12 more blocks in one write do. See
+// journal/large-directories.md.
+constexpr uint64_t kMaxGapBytes = 4 * kBlockBytes;
 // Two threads rarely need the same block, so the second polls.
 constexpr std::chrono::microseconds kBusyPollInterval(100);
 
@@ -409,6 +413,35 @@ std::vector<uint64_t> BlockCache::take_queued_offsets() {
   return offsets;
 }
 
+std::vector<uint64_t> BlockCache::add_gap_blocks(std::span<const uint64_t> block_offsets) {
+  const auto is_rewritable = [](Shard& shard, const BlockPart& part) {
+    const CachePage* const page = shard.find_page(part.block_offset);
+    return page != nullptr && page->has_been_written && page->valid_sectors == kAllSectors;
+  };
+  std::vector<uint64_t> offsets;
+  const auto add_block = [&](Shard& shard, const BlockPart& part) {
+    if (!is_rewritable(shard, part)) {
+      return false;
+    }
+    CachePage& page = *shard.find_page(part.block_offset);
+    page.dirty_sectors = kAllSectors;
+    shard.touch_page(page);
+    offsets.push_back(part.block_offset);
+    return true;
+  };
+  for (const uint64_t offset : block_offsets) {
+    const uint64_t gap_offset = offsets.empty() ? offset : offsets.back() + kBlockBytes;
+    const uint64_t gap_bytes = offset - gap_offset;
+    if (gap_bytes <= kMaxGapBytes &&
+        visit_blocks(gap_offset, gap_bytes, is_rewritable) == gap_bytes) {
+      visit_blocks(gap_offset, gap_bytes, add_block);
+    }
+    offsets.push_back(offset);
+  }
+  gap_block_counter.add(offsets.size() - block_offsets.size());
+  return offsets;
+}
+
 double BlockCache::get_queued_fraction() const {
   return is_exhausted_ ? 1 : double(queued_count_) / double(arena_->get_block_count());
 }
@@ -488,6 +521,7 @@ Status BlockCache::write_blocks(std::span<const uint64_t> block_offsets,
     Shard& shard = get_shard(page->offset);
     const std::lock_guard lock(shard.mutex);
     page->is_being_written = false;
+    page->has_been_written = status.has_value();
     shard.touch_page(*page);
   }
   return status;

@@ -43,6 +43,9 @@ class BlockCache {
 
   // Empties the write-back queue, and returns its block offsets in ascending order.
   std::vector<uint64_t> take_queued_offsets();
+  // Returns the ascending `block_offsets` together with the cached blocks that close short gaps
+  // between them, and makes those dirty. The result must be passed to write_back.
+  std::vector<uint64_t> add_gap_blocks(std::span<const uint64_t> block_offsets);
   uint64_t get_queued_count() const { return queued_count_; }
   // The queue's length as a fraction of the capacity, or 1 if a write has found the cache full
   // since the queue was taken.

@@ -18,6 +18,7 @@ struct CachePage : boost::intrusive::list_base_hook<> {
   bool is_queued = false;  // For write-back, since it became dirty.
   bool is_being_written = false;
   bool is_reused = false;
+  bool has_been_written = false;  // To the image, which therefore has space for it.
 
   bool is_clean() const { return dirty_sectors == 0 && !is_being_written; }
 };

@@ -179,7 +179,7 @@ void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
     slice_counter.add();
     const Status stamp_status = log_.stamp_head_position();
     std::vector<uint64_t> failed_offsets;
-    const Status write_status = cache_.write_back(slice, &failed_offsets);
+    const Status write_status = cache_.write_back(cache_.add_gap_blocks(slice), &failed_offsets);
     const std::lock_guard lock(sweep.mutex);
     sweep.stamp_status = stamp_status ? sweep.stamp_status : stamp_status;
     sweep.write_status = write_status ? sweep.write_status : write_status;

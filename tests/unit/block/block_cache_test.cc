@@ -124,6 +124,45 @@ TEST_F(BlockCacheTest, FailedWriteBackKeepsTheBlockDirty) {
   EXPECT_EQ(image.get_visible_content()[0], 1);
 }
 
+TEST_F(BlockCacheTest, ShortGapsOfWrittenBlocksJoinTheirNeighborsInOneWrite) {
+  Bytes expected(12 * kBlockBytes);
+  for (uint64_t index = 0; index < expected.size(); ++index) {
+    expected[index] = index / kBlockBytes;
+  }
+  write(0, expected);
+  require_value(cache->write_back_all());
+  for (const uint64_t index : {0, 5, 11}) {
+    write(index * kBlockBytes, ones);
+    std::ranges::copy(ones, &expected[index * kBlockBytes]);
+  }
+  int write_count = 0;
+  disk.on_request = [&](const File&, bool) {
+    ++write_count;
+    return Status();
+  };
+  const std::vector<uint64_t> offsets = cache->add_gap_blocks(cache->take_queued_offsets());
+  EXPECT_EQ(offsets.size(), 7);
+  require_value(cache->write_back(offsets));
+  EXPECT_EQ(write_count, 2);
+  expected.resize(kImageBytes, 7);
+  EXPECT_TRUE(image.get_visible_content() == expected);
+  EXPECT_TRUE(cache->list_unwritten_blocks({0, kImageBytes}).empty());
+}
+
+// A block that was only read may be a hole, or in the reserved area, whose writes bypass the cache.
+TEST_F(BlockCacheTest, GapWithAnUnwrittenPartialOrDiscardedBlockStaysOpen) {
+  const Bytes block(kBlockBytes, 1);
+  read(kBlockBytes, kBlockBytes);
+  write(3 * kBlockBytes, ones);
+  write(5 * kBlockBytes, block);
+  write(6 * kBlockBytes, block);
+  require_value(cache->write_back_all());
+  cache->invalidate_range(6 * kBlockBytes, kBlockBytes);
+  read(6 * kBlockBytes, kBlockBytes);
+  const std::vector<uint64_t> offsets = {0, 2 * kBlockBytes, 4 * kBlockBytes, 7 * kBlockBytes};
+  EXPECT_EQ(cache->add_gap_blocks(offsets), offsets);
+}
+
 // Each thread owns every fourth sector, so all of them share every block.
 TEST_F(BlockCacheTest, ConcurrentThreadsReadTheirLatestWrites) {
   constexpr uint64_t kThreadCount = 4;
