@@ -86,6 +86,27 @@ clock, and an abandonment waits for nothing.
 
 There is none. 12 lookups in 250 ms start a helper, and 3 suffice just after an expiry. An idle mount has no timer and no request. At most eight helpers start in a second.
 
+### A caller can end a new timeout
+
+A caller applies its reply, with timeout 0, only when it runs again. On a saturated CPU the new helper thread regularly overtook the very caller whose lookup had started it. That caller then ended the timeout,
+and three lookups later the next helper started, up to the limit of eight a second for each mount. Idle CPUs hid this, and so did `CountBudgetTest`.
+
+The helper's lookup now waits until each thread that has a reply for that entry has sent another request, for at most 20 ms. That changes no rule of the protocol, only the time of the helper's reply.
+
+Three nodes with 8 mounts and their generator shared one CPU of a loaded machine, and the variants ran at the same time on different CPUs. Each cell has two runs, for each message, with the verification.
+
+| | Helpers before | After | FUSE requests before | After |
+| --- | --- | --- | --- | --- |
+| Deliveries into one directory | 0.58; 0.38 | 0.04; 0.04 | 36.6; 35.4 | 31.9; 31.9 |
+| One consumed directory | 1.09; 0.97 | 0.08; 0.08 | 60.2; 60.0 | 51.1; 51.1 |
+| 300 Maildirs with consumers | 1.50; 1.36 | 0.12; 0.11 | 119.9; 120.1 | 112.4; 106.1 |
+
+A faster mount gains less, because its limit of helpers is spread over more messages. 48 unbound nodes had started 0.63 for each consumed message.
+The rates of these runs depend on what else ran on their CPUs: 150 and 144 against 239 and 247 in the second row, and overlapping ranges in the others.
+
+The first guess was a race within one round of requests. Delaying the helper's reply by one poll or by 300 µs left 0.95 and 0.71 helpers of 1.07, and starting it 1 ms late 0.58.
+No test covers this, because the order of the threads is the scheduler's choice.
+
 ## Attributes
 
 `FUSE_NOTIFY_INVAL_INODE` never blocks, and makes the kernel discard the replies to all earlier requests. So attributes need no helper: during a *period*, in which
@@ -143,4 +164,4 @@ It now requires that of the same calls when they start afterwards.
 
 - A rename of a cached source onto a known directory is not restarted, because that would detach mounts.
 - A helper of a killed process that has its reply must run before the next process has joined, which takes a lease.
-- The helper holds a descriptor of the mount for a fraction of a millisecond, in which `umount` gives EBUSY.
+- The helper holds a descriptor of the mount for a fraction of a millisecond, in which `umount` gives EBUSY. That is 20 ms longer if a call has just ended with the lookup of a busy directory.

@@ -46,6 +46,11 @@ listings on a loaded machine, were 0.31 and 0.33 before and 0.24 and 0.31 after 
 `bench/workloads/listing 8 500000`, one run on a loaded machine: an idle listing took 0.33 to 0.47 s, and one during 6,600 deliveries a second 1.0 to 2.0 s, of which the first
 READDIR took 0.6 to 0.8 s. With 2 s between listings, the listing mount made 69% of the deliveries of another node's, and its node's second mount 97%.
 
+The spool beyond 16 MiB is a temporary file, and the event loop waited for its writer thread after every 32 KiB. It now does so after 512 KiB. For 700,000 entries on a loaded machine, in 12 listings each
+of three alternating runs, the first READDIR took 0.54 s (0.49 to 0.59) before and 0.39 s (0.35 to 0.43) after, and the whole listing 0.83 and 0.69 s. The guess had been a far larger gain on a busy CPU,
+but beside two endless loops both took 0.6 to 0.8 s. One `pwrite` for adjacent slots gained nothing. That is 1 s for each million entries with no other load on the cluster, so **2 million in 2 s leaves nothing for a load.**
+The profile is flat: decoding and sorting buckets 10%, the two copies in files 19%, their removal 5%.
+
 No way to end that wait was found:
 
 | Option | Why not |

@@ -142,6 +142,24 @@ Dovecot's source compares the mtime in whole seconds. A second delivery within t
 
 LMTP did not wait in the last two cases. A killed node process is enough to leave such a file, because the session that has lost its lock is killed.
 
+### Short paths and several nodes
+
+No way was found to avoid the ACL reads and stay exact. `fuse_perm_getattr` drops the cached ACL before each check, and the kernel then skips the read only for the owner, for a mode without group bits,
+or for a whole mount that has no ACLs or no extended attributes. The first two are the operator's choice, so [the manual](../docs/mail-servers.md#tuning) has them, with the counts.
+Mode 0705 makes the node read the caller's groups for each uncached lookup in that directory, 2.6 times for a message with short paths, so it saves requests but no CPU time that these runs could show.
+
+`measure.py --tuned --messages 2000 --sessions 64 --server-nodes 4`, one run with a load average of 60 on 32 vCPUs:
+
+| A second | All messages | The first 95% | FUSE requests |
+| --- | --- | --- | --- |
+| Postfix: uniform; Zipf | 378; 239 | 838; 946 | 46; 48 |
+| LMTP: uniform; Zipf | 469; 274 | 530; 526 | 158; 138 |
+
+The first column is mostly the time of the largest message, which one process writes with a flush for each 4 or 8 KiB while the others have finished. A server with a steady queue has the second rate.
+The senders were threads of one Python process, and are now processes. ext4's published rates are from the threads.
+
+Not built: a growing reservation for an appended file. The reservation page has room for 128 runs of data, and that share guarantees an atomic write, so gaps between files would need their own accounting.
+
 ## Check of the faster node
 
 `bench/mail/check_faults.py` checks the directory cache, the early reply to CREATE, host groups and the new dispatch with real servers. Its author had written none of them.

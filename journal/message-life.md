@@ -54,6 +54,15 @@ reads for each message, for good. A repeated scan now gives such a page to its s
 6 nodes with 4 mounts, 20,000 Maildirs, 800 messages a second on a loaded machine: all 488,000 were verified, the backlog was 6, the used space stayed between 598 and 633 MiB
 after the first minute, and no node exceeded 64 MiB. The full size has not been run for that long.
 
+With 100,000 Maildirs, 4 nodes with 2 mounts held 500 messages a second in each of ten minutes, and all 305,000 were verified. The used space was 2,246 MiB before, between 2,313 and 2,319 from the second minute on,
+and 2,246 afterwards. No node exceeded 55 MiB. The machine's load average was 60 to 400, and the p99 of a minute 30 ms to 1.1 s, without a trend.
+
+## What stands in the way
+
+[Helper threads that gained nothing](directory-cache.md#a-caller-can-end-a-new-timeout) were the only waste that the counters showed. Without them, a message in a Maildir still takes over 100 FUSE requests, of which about 30
+are lookups of directories, and 16 lock requests and 24 to 31 sends of its nodes. Sends are 16% of the nodes' samples, transactions 9%, and no function of the node exceeds 2%.
+A message uses its mailbox three times on each of two mounts, which cannot repay a helper. Caching the ten domains too would save 6 lookups, and cost about as much in helpers.
+
 ## Not built
 
 Each estimate is the share of the 44 sends, which are about a quarter of the CPU time.
