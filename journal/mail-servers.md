@@ -158,6 +158,9 @@ Mode 0705 makes the node read the caller's groups for each uncached lookup in th
 The first column is mostly the time of the largest message, which one process writes with a flush for each 4 or 8 KiB while the others have finished. A server with a steady queue has the second rate.
 The senders were threads of one Python process, and are now processes. ext4's published rates are from the threads.
 
+One node made about 140 LMTP deliveries a second with `--tuned` under the same load, and its thread was saturated. 38% of its samples were in the wake-up of a caller by a reply, and no function of the node had 3%
+of its own. Replies from other threads would remove that, but the order of replies and notifications is what keeps the kernel's caches right.
+
 Not built: a growing reservation for an appended file. The reservation page has room for 128 runs of data, and that share guarantees an atomic write, so gaps between files would need their own accounting.
 
 ## Check of the faster node

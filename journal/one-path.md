@@ -30,14 +30,22 @@ The nodes took 1,257 and 1,066 µs, which is twice what a plain mount had taken 
 
 ## The mount table
 
-The node declines an ioctl if its caller sees a second mount of the volume, and it read `/proc/TID/mountinfo` for each rename to find out. With about 70 lines, the kernel's formatting alone was 10% of the
-node's samples, and the whole check about a fifth. A cluster of 64 nodes on one machine adds 64 lines.
+The node declines an ioctl if its caller sees a second mount of the volume, and it read `/proc/TID/mountinfo` for each rename to find out. A cluster of 64 nodes on one machine adds 64 lines to it.
 
 | Option | Result |
 | --- | --- |
 | Cache the answer for a time | Wrong after a `mount` |
 | Keep each namespace's table open, and `poll` it | Exact. But the descriptor keeps the namespace alive, so the event loop could run the last unmount of any filesystem in it |
 | **The same for the node's own namespace only** | Chosen. The check is now 5% of the samples, which are the five links in procfs that show the caller's root and namespaces |
+
+Two nodes and their generator, with 8 threads for each, shared one CPU of a loaded machine that had about 44 mounts. A generator in a namespace of its own still gets the old behavior, so the two alternated on one cluster:
+
+| Three runs | Deliveries/s | Node's CPU µs, with the verification |
+| --- | --- | --- |
+| The table is read each time | 711; 685; 723 | 1,138; 1,133; 1,107 |
+| It is cached | 1,105; 1,265; 1,196 | 706; 645; 673 |
+
+For other namespaces, parsing only a changed text was tried. The kernel still formats every line, which took 1.2 ms for 200 of them in one run, so it was not kept.
 
 `RenameIoctlTest.CachedMountTableFollowsTheNodesNamespace` mounts and unmounts between renames. `PRELOAD=1 MOUNT_COUNT=1 THREAD_COUNT=8 bench/targets peak` measures the rate.
 
