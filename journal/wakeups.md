@@ -31,7 +31,7 @@ No address has more than 0.5% of the node's time.
 | Guess | Test | Result |
 | --- | --- | --- |
 | TLB misses in the program's text | A private copy of the text in huge pages, in each process | 2 to 6% *more* CPU time, in all 6 intervals. The processes then no longer share cache lines |
-| A switch or a timer flushes the TLB or the branch predictor | 200 pages and 500 jumps, timed after each | No: 4.3 against 4.5 ns for a page |
+| A switch or a timer flushes the TLB or the branch predictor | 200 pages and 500 jumps, timed after each | No: 4.3 against 4.5 ns for a page. [With over 6 processes on the CPU](address-spaces.md), switches do flush the TLB |
 | Cold blocks dilute the instruction cache | Machine function splitting and ext-TSP layout, at the profile-guided link | -2 to +5%, within the noise |
 | Short runs hide the eviction of nodes | A profile after 45 s | Under 1% of the node |
 

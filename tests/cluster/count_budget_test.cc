@@ -9,6 +9,7 @@ namespace tandemfs {
 namespace {
 
 constexpr uint64_t kDeliveryCount = 200;
+constexpr int kCreateFlags = O_WRONLY | O_CREAT | O_EXCL;
 // For checkpoints, reservations, bucket splits, and the pings of an idle connection.
 constexpr double kBackgroundAllowance = 0.5;
 // CallerFilter inspects each thread once a second.
@@ -61,16 +62,33 @@ class CountBudgetTest : public ClusterTest {
     EXPECT_EQ(list_names(mailbox / "new").size(), message_count_);
   }
 
+  bool uses_directory_descriptors = false;
+
  private:
+  void deliver_relative_to_directories(const Path& mailbox) {
+    const FileDescriptor source = open_file(mailbox / "tmp", O_PATH);
+    const FileDescriptor target = open_file(mailbox / "new", O_PATH);
+    for (uint64_t index = 0; index < kDeliveryCount; ++index) {
+      const std::string name = std::to_string(++message_count_);
+      write_message(FileDescriptor(openat(source.get(), name.c_str(), kCreateFlags, 0600)));
+      ASSERT_EQ(renameat(source.get(), name.c_str(), target.get(), ("final." + name).c_str()), 0);
+    }
+  }
+
+  void write_message(const FileDescriptor& file) const {
+    ASSERT_EQ(try_write(file, generate_data(4096, message_count_)), 0);
+    ASSERT_EQ(fsync(file.get()), 0);
+  }
+
   void deliver_messages(const Path& mailbox) {
     run_as_user(user_, [&] {
+      if (uses_directory_descriptors) {
+        deliver_relative_to_directories(mailbox);
+        return;
+      }
       for (uint64_t index = 0; index < kDeliveryCount; ++index) {
         const Path source = mailbox / "tmp" / fmt::format("temporary.{}", ++message_count_);
-        {
-          const FileDescriptor file = open_file(source, O_WRONLY | O_CREAT | O_EXCL, 0600);
-          ASSERT_EQ(try_write(file, generate_data(4096, index)), 0);
-          ASSERT_EQ(fsync(file.get()), 0);
-        }
+        write_message(open_file(source, kCreateFlags, 0600));
         ASSERT_EQ(try_rename(source, mailbox / "new" / fmt::format("final.{}", message_count_)), 0);
       }
     });
@@ -107,7 +125,15 @@ TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
                {{"node-0", "fuse.requests", 28},
                 {"node-0", "fuse.procfs_reads", kProcfsReadCount},
+                {"node-0", "fs.attribute_cache_misses", 3},
                 {"node-0", "block.client.pings", 0}});
+}
+
+TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildirWithDirectoryDescriptors) {
+  start_cluster({.node_count = 1});
+  uses_directory_descriptors = true;
+  check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
+               {{"node-0", "fuse.requests", 16}});
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectoryWithAStoppableClock) {
