@@ -163,5 +163,4 @@ It now requires that of the same calls when they start afterwards.
 ## What remains
 
 - A rename of a cached source onto a known directory is not restarted, because that would detach mounts.
-- A helper of a killed process that has its reply must run before the next process has joined, which takes a lease.
 - The helper holds a descriptor of the mount for a fraction of a millisecond, in which `umount` gives EBUSY. That is 20 ms longer if a call has just ended with the lookup of a busy directory.

@@ -29,6 +29,22 @@ No run had an error or fenced a healthy node. A new block server admits every no
   Whether the loop driver, the commits or the confirmations of the ownership limit that was not examined.
 - Offered 90,000 a second, the cluster made 33,620, between 31,000 and 35,000 in each half second, with a longest stall of 83 ms. The generator has 512 threads, which bounds the calls in progress.
 
+## A crashed process
+
+A node's death costs 1.8 to 2.0 s of its lease, up to 50 ms until the coordinator's next tick, and about 45 ms for the fence, the replay and the release. Only the lease can be saved,
+and only with proof that the process is dead. A closed connection is none. The supervisor has that proof, because it starts a successor only when the process has exited.
+
+| Option | Verdict |
+| --- | --- |
+| The supervisor tells the coordinator | On paper: it has no network code, and would need the key's connections and a new message |
+| The successor inherits the instance and the join count, and abandons the admission (chosen) | To the lock servers it is the same process, so the rules for abandonments, block-server restarts and power fences apply unchanged |
+
+Two things on the machine relied on the lease. The notifier drops a mapped file's pages when the lease ends, so a process that had any such file leaves no identity, and all wait as before.
+And a killed helper thread that already has its reply could apply it after the successor had ended the entries' timeouts. The successor now first waits until each thread of its predecessors has
+exited or sleeps. No test holds such a thread off its CPU. File locks need nothing: their holders were already killed after the successor's admission, and no call of theirs is answered before.
+
+With 16 nodes on a busy machine, the successor started 125 ms after the kill, the journal was replayed after 190 ms, and the node served after 230 ms.
+
 ## A rename that waits for a dead node
 
 It holds the kernel's rename mutex, and so blocks its mount's other renames until the fence. That remains. The only way out of the mutex is ESTALE, and the kernel repeats a call once.

@@ -23,6 +23,17 @@ A refusal for the version now counts as an answer.
 
 A third host was left out. Two standbys would both fence the owner and not each other, and only the lease would separate them.
 
+## Three gaps that an independent test found
+
+- **An owner that only the nodes cannot reach** still answered the lock servers, so callers waited for an operator. A node now reports when one address refuses its connection and the other is unreachable.
+  The refusal shows that the standby's host is reachable, so a failure of the nodes' own network fences nobody. The standby acts when a majority of the lock servers has had that report from most of its nodes for
+  `standby_timeout`. The node's two timeouts come first, so callers wait about 5 s. Only the simulator has run this.
+- **An owner that restarted during a slow fence** had a new token, so the standby refused and fenced it again. A fence applies to a host, so the standby now accepts any record from the same boot of that host.
+  `take-over` still refuses, because its operator can look. The model has this rule, with 2.9 million states.
+- **A read-only device** opens for writing on Linux. The standby now asks with `BLKROGET` at each poll. A device that rejects writes without that flag still shows as ready.
+
+The manual's procedure has run under systemd 252 in one emulated machine, with a second unit and loop device as the other host. It found [bug 480](bugs/480-reload-fails-after-daemon-reload.md).
+
 ## The lease after the fence
 
 With a real fence the wait is redundant: the array rejects the old writes, and each ping and read is confirmed on the disk. Dropping it was rejected,
@@ -54,7 +65,8 @@ The history checker, 3 nodes at 250 steps a second, a load average above 100, on
 
 With `bench/faults`, 4 nodes and one run each, a lock server that died with the owner made the stall 2.72 s, and a node 3.64 s. The first boot waits half a lease for a missing voter,
 and the first admission a whole lease for a missing node. Both could count from the old owner's last answer. That was not built: no survivor knows that time for certain, because the last
-writes of the view record may be lost.
+writes of the view record may be lost. Counting from the fence would be safe, and saves only 0.45 s. Counting from the last coordinator's own last write would give about 2.7 s, but then no coordinator may renew a lease
+before its first write is durable, and an array that loses that write would cost freshness. A node whose process has only crashed [no longer adds a lease](faults-at-the-peak.md#a-crashed-process).
 
 Four runs of 24 overlapping faults of all kinds, in both clock modes, had 32 failovers and broke no promise. Three of them failed the rule `log`: an owner that resumes logs each write that
 it refuses as an error. The checker now expects those lines.

@@ -2,10 +2,9 @@
 // the disk holds all that it committed. Any process, this one included, may stop at any step.
 //
 // Invariants:
-// 1. A node stops being active only after Slot::lease_end, or after its own process, or the
-// successor
-//    that has inherited its NodeIdentity, has said that it abandoned the admission. No lease is
-//    granted once that transition has started.
+// 1. A node stops being active only after Slot::lease_end, or after its own process, or a successor
+//    with its NodeIdentity, has said that it abandoned the admission. No lease is granted once that
+//    transition has started.
 // 2. A registration is handed out, as an admission or a ticket, only after a compare-and-write
 //    that started after its fence. A deposed coordinator therefore hands out none that is newer
 //    than its successor's first fence of the slot.

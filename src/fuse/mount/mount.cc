@@ -119,6 +119,10 @@ class NodeProcess {
     };
     mount_options.restart_recorder = &link_;
     if (InheritedState state = link_.recover_state(); link_.is_restart()) {
+      // Otherwise the wait for the lease gives those threads time.
+      if (!(co_await stoppable_.run(link_.wait_for_predecessor_threads())).value_or(false)) {
+        state.identity.reset();
+      }
       mount_options.inherited_state = std::move(state);
     }
     const uint32_t node_id = mount_options.node_id;

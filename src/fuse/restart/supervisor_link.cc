@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fuse/process/procfs_process.h"
+#include "fuse/process/thread_files.h"
 #include "fuse/restart/kernel_mount.h"
 
 namespace tandemfs {
@@ -120,6 +121,15 @@ std::vector<LockHolderRecord> SupervisorLink::list_lock_holders() const {
 bool SupervisorLink::is_predecessor_thread(uint32_t thread_id) const {
   const auto found = predecessors_by_thread_id_.find(thread_id);
   return found != predecessors_by_thread_id_.end() && found->second->has_thread(thread_id);
+}
+
+Task<bool> SupervisorLink::wait_for_predecessor_threads() const {
+  for (const auto& [thread_id, process] : predecessors_by_thread_id_) {
+    if (!co_await wait_until_thread_sleeps(static_cast<pid_t>(thread_id))) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 void SupervisorLink::record_journal_outcome(const SlotOutcome& outcome) {

@@ -38,6 +38,9 @@ class SupervisorLink final : public RestartRecorder {
   // Whether the thread belongs to an earlier process. It cannot exit before its request has a
   // reply.
   bool is_predecessor_thread(uint32_t thread_id) const;
+  // Returns when no such thread can still apply a reply of its own process, such as the timeout of
+  // an entry. Returns false if the kernel cannot show that.
+  Task<bool> wait_for_predecessor_threads() const;
 
   // The number of processes that have started since one last began to serve requests.
   size_t get_failed_start_count() const { return fields_->failed_start_count; }
