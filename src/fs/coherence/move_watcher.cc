@@ -19,6 +19,8 @@ constexpr Duration kAnnouncementTimeout = std::chrono::seconds(60);
 // At 4 ms for a lock and a read, 100,000 directories take 3 s. A caller's requests queue behind at
 // most this many.
 constexpr size_t kMaxConcurrentCheckCount = 128;
+// A delivery needs about 30 iterations of the event loop, and waits for the checks of each.
+constexpr size_t kChecksPerLoopIteration = 4;
 // Held shared by the nodes that are restoring their guards. No inode has this address.
 constexpr ResourceId kAllMovesResource = make_resource(ResourceClass::kMove, 0);
 
@@ -156,14 +158,7 @@ Task<Status> MoveWatcher::watch_in_session(CoherenceContext& session) {
       const LockGuard guard = co_await session.locks->acquire(kAllMovesResource, LockMode::kShared);
       guard.return_when_idle();
       set_state(State::kChecking);
-      while (!pending_checks_.empty()) {
-        TaskScope workers;
-        while (workers.get_task_count() <
-               std::min(pending_checks_.size(), kMaxConcurrentCheckCount)) {
-          workers.spawn(check_pending_watches());
-        }
-        co_await workers.join();
-      }
+      co_await check_pending_watches();
     }
     set_state(State::kChecked);
     co_await state_changed_.wait();
@@ -171,15 +166,29 @@ Task<Status> MoveWatcher::watch_in_session(CoherenceContext& session) {
 }
 
 Task<> MoveWatcher::check_pending_watches() {
-  while (!pending_checks_.empty()) {
-    const ResourceId resource = pending_checks_.back();
-    pending_checks_.pop_back();
+  size_t running_count = 0;
+  WaitQueue check_finished;
+  const auto check_watch = [&](ResourceId resource) -> Task<> {
     if (find_watch(resource) != nullptr) {
       keep_guard(resource, co_await session_->locks->acquire(resource, LockMode::kShared));
       co_await check_directory(resource, /*skips_checked_version=*/true);
       restored_watch_count.add();
     }
-    co_await sleep_for(Duration::zero());  // Cached inodes must not delay the heartbeats.
+    --running_count;
+    check_finished.notify_all();
+  };
+  TaskScope checks;
+  for (size_t started_count = 0; !pending_checks_.empty() || running_count > 0;) {
+    if (pending_checks_.empty() || running_count == kMaxConcurrentCheckCount) {
+      co_await check_finished.wait();
+      continue;
+    }
+    ++running_count;
+    checks.spawn(check_watch(pending_checks_.back()));
+    pending_checks_.pop_back();
+    if (++started_count % kChecksPerLoopIteration == 0) {
+      co_await sleep_for(Duration::zero());
+    }
   }
 }
 

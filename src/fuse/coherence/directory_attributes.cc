@@ -3,11 +3,12 @@
 #include "base/counter.h"
 #include "fs/coherence/move_watcher.h"
 #include "fuse/process/kernel_stack.h"
-#include "fuse/process/mount_table.h"
 #include "fuse/process/thread_files.h"
 
 namespace tandemfs {
 namespace {
+
+constexpr Duration kMaxSubmountCacheAge = std::chrono::milliseconds(500);
 
 Counter permission_check_count("fuse.directory_permission_checks");
 Counter busy_stat_count("fuse.busy_directory_stats");
@@ -40,12 +41,26 @@ Task<> DirectoryAttributes::wait_for_missed_moves(pid_t thread_id, dev_t device)
   // A lookup of a new name would create a second dentry, which has no mounts below it. The wait
   // grows with the number of missed moves, so only a submount justifies it.
   if (watcher.may_have_missed_moves() && !is_own_thread(thread_id) &&
-      (has_submount(thread_id, device) || has_submount(getpid(), device))) {
+      has_submount(thread_id, device)) {
     const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
     if (stack && stack->is_walking_path()) {
       co_await watcher.wait_for_missed_moves();
     }
   }
+}
+
+bool DirectoryAttributes::has_submount(pid_t thread_id, dev_t device) {
+  if (tasks_.get_task_count() == 0) {
+    tasks_.spawn(clear_submounts_after_checks());
+  }
+  return submounts_.has_submount(thread_id, device) || submounts_.has_submount(getpid(), device);
+}
+
+// The timeout covers an outage that interrupts the checks.
+Task<> DirectoryAttributes::clear_submounts_after_checks() {
+  co_await run_with_timeout(file_system_.get_move_watcher().wait_for_missed_moves(),
+                            kMaxSubmountCacheAge);
+  submounts_.clear_tables();
 }
 
 }  // namespace tandemfs

@@ -7,6 +7,8 @@
 
 #include "fs/node/file_system.h"
 #include "fuse/process/permission_check_detector.h"
+#include "fuse/process/submount_cache.h"
+#include "runtime/task_scope.h"
 
 namespace tandemfs {
 
@@ -21,9 +23,13 @@ class DirectoryAttributes {
 
  private:
   Task<> wait_for_missed_moves(pid_t thread_id, dev_t device);
+  bool has_submount(pid_t thread_id, dev_t device);
+  Task<> clear_submounts_after_checks();
 
   FileSystem& file_system_;
   PermissionCheckDetector& detector_;
+  SubmountCache submounts_;  // Used only while the node may have missed moves.
+  TaskScope tasks_;
 };
 
 }  // namespace tandemfs

@@ -8,11 +8,8 @@
 #include <memory>
 
 namespace tandemfs {
-namespace {
 
-// Returns the paths of the mount points on `device`, from the root of that filesystem.
-std::vector<std::string> list_submount_paths(pid_t thread_id, dev_t device) {
-  const std::vector<MountEntry> mounts = read_mount_table(thread_id);
+std::vector<std::string> list_submount_paths(const std::vector<MountEntry>& mounts, dev_t device) {
   std::map<int, const MountEntry*> parents;
   for (const MountEntry& mount : mounts) {
     if (mount.device == device) {
@@ -27,8 +24,6 @@ std::vector<std::string> list_submount_paths(pid_t thread_id, dev_t device) {
   }
   return paths;
 }
-
-}  // namespace
 
 std::vector<MountEntry> read_mount_table(pid_t thread_id) {
   const std::string path = fmt::format("/proc/{0}/task/{0}/mountinfo", thread_id);
@@ -48,13 +43,9 @@ std::vector<MountEntry> read_mount_table(pid_t thread_id) {
   return mounts;
 }
 
-bool has_submount(pid_t thread_id, dev_t device) {
-  return !list_submount_paths(thread_id, device).empty();
-}
-
 bool has_submount_below(pid_t thread_id, dev_t device, const std::filesystem::path& directory) {
   const std::string prefix = directory / "";
-  return std::ranges::any_of(list_submount_paths(thread_id, device),
+  return std::ranges::any_of(list_submount_paths(read_mount_table(thread_id), device),
                              [&](const std::string& path) { return path.starts_with(prefix); });
 }
 

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <string>
 #include <vector>
 
 namespace tandemfs {
@@ -19,9 +20,11 @@ struct MountEntry {
 // Returns the mounts of the thread's namespace. The result is empty if procfs does not show them.
 std::vector<MountEntry> read_mount_table(pid_t thread_id);
 
-// Whether procfs shows a mount inside a mount of `device` in the thread's namespace.
-bool has_submount(pid_t thread_id, dev_t device);
-// The same for a mount below `directory`, whose path is from the root of that filesystem.
+// Returns the paths of the mount points on `device`, from the root of that filesystem.
+std::vector<std::string> list_submount_paths(const std::vector<MountEntry>& mounts, dev_t device);
+
+// Whether procfs shows, in the thread's namespace, a mount on `device` below `directory`, whose
+// path is from the root of that filesystem.
 bool has_submount_below(pid_t thread_id, dev_t device, const std::filesystem::path& directory);
 
 }  // namespace tandemfs
