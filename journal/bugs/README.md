@@ -9,6 +9,8 @@ and [verdict-review.md](verdict-review.md) that of the cases that became [limits
 One stall has no number, because no test reproduces it: [a load that returns after a pause](../time-on-separate-machines.md#a-load-that-returns-after-a-pause).
 Any other open bug has a line in the [README](../../README.md#known-issues) and an expected failure (`tests/known_bugs/known_bug.h`), which `ctest` reports as skipped when the bug shows.
 
+- 481: [A node behind a very slow link stalls others for more than 3 s](481-very-slow-link-stalls-others.md)
+
 ## Fixed, refused or settled as a limit
 
 | Bug | Entry |
@@ -256,6 +258,7 @@ Any other open bug has a line in the [README](../../README.md#known-issues) and 
 | 421 | [EINVAL instead of ENOENT for a rename into a directory that has just been replaced](421-einval-for-a-replaced-descendant.md) |
 | 422 | [`close` returned 0 for lost buffered writes after the setting was turned off](422-close-hides-lost-buffer.md) |
 | 480 | [The reload of a node from fstab failed after `systemctl daemon-reload`](480-reload-fails-after-daemon-reload.md) |
+| 482 | [A node that knew 100,000 directories was slow for 10 s after a rejoin](482-rejoin-slows-a-node-with-many-directories.md) |
 | 490 | [`snapshot create` on a block device warned that the volume had not been released](490-false-warning-for-a-snapshot.md) |
 | 491 | [A corrupt chunk header stopped every recovery that had a page of the chunk](491-chunk-header-stops-recovery.md) |
 
