@@ -572,7 +572,8 @@ class LibraryFaultTest : public LibraryTest {
 TEST_F(LibraryFaultTest, OperationsRunOnceAcrossRestartsOfTheNode) {
   uint64_t interrupted_batch_count = 0;
   run_batches_during([&] {
-    for (int count = 0; count < 4; ++count) {
+    // A crash does not always interrupt a batch that has taken effect.
+    for (int count = 0; count < 4 || (interrupted_batch_count == 0 && count < 40); ++count) {
       usleep(300'000);
       crash_node_process("node-0");
       get_status(local);
