@@ -1,5 +1,7 @@
 #include "membership/slowness_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -25,6 +27,13 @@ bool SlownessMonitor::should_stand_aside(uint64_t message_count) {
     slow_time_ = Duration::zero();
   }
   if (slow_time_ == timing_.max_slow_time) {
+    if (now >= return_time_) {
+      spdlog::info(
+          "lock server {} served {:.0f} messages a second while it was slow and {:.0f} before; its "
+          "timers were {} ms late",
+          server_id_, get_message_rate(), previous_message_rate_,
+          to_milliseconds(get_tick_delay()));
+    }
     return_time_ = now + timing_.slow_server_penalty;
   } else if (slow_time_ == Duration::zero() && now > onset_.time) {
     const double weight = std::min(Seconds(now - onset_.time) / timing_.lease, 1.0);
@@ -39,13 +48,15 @@ double SlownessMonitor::get_message_rate() const {
          Seconds(totals_.time - onset_.time).count();
 }
 
+Duration SlownessMonitor::get_tick_delay() const {
+  return (totals_.time - onset_.time) / (totals_.tick_count - onset_.tick_count) -
+         timing_.tick_interval;
+}
+
 // A closed loop queues at the weakest of the servers, however small the difference is. That one
 // still runs on time and serves as many messages as before, so its load would saturate the others.
 bool SlownessMonitor::is_saturated() const {
-  const Duration tick_delay =
-      (totals_.time - onset_.time) / (totals_.tick_count - onset_.tick_count) -
-      timing_.tick_interval;
-  return tick_delay < timing_.slow_round_trip / 2 &&
+  return get_tick_delay() < timing_.slow_round_trip / 2 &&
          get_message_rate() >=
              std::max(kMinSaturatingMessageRate, kMinUsefulCapacityShare * previous_message_rate_);
 }

@@ -23,8 +23,9 @@ class SlownessMonitor {
   };
 
   bool is_reported_slow();
-  // Both are of the time since `onset_`.
+  // These are of the time since `onset_`.
   double get_message_rate() const;
+  Duration get_tick_delay() const;  // The mean.
   bool is_saturated() const;
 
   PeerTable& peers_;

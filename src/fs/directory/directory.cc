@@ -9,7 +9,10 @@ namespace tandemfs {
 namespace {
 
 Counter index_lookup_count("fs.locked_index_lookups");
+Counter index_snapshot_count("fs.index_snapshots");
 
+// A transaction then locks the indexes, which ensures its progress and finds corrupt pages.
+constexpr uint8_t kMaxIndexSnapshotCount = 8;
 constexpr int64_t kRecentChangeNs = 100'000'000;
 constexpr int64_t kContentionResetNs = 1'000'000'000;
 
@@ -32,6 +35,25 @@ void convert_legacy_times(DirectoryFields& root) {
     root.modification_time_ns = root.change_time_ns =
         std::max(std::exchange(root.sharing_state, 0), root.change_time_ns + kLegacyTimeRangeNs);
   }
+}
+
+Task<Status> load_index_hint(Transaction& transaction, InodeId id, ResourceId index, uint64_t hash,
+                             uint64_t parent_hint_address) {
+  auto& session = transaction.get_session<DirectoryContext>();
+  index_snapshot_count.add();
+  const SharedBytes value = co_await session.locks->read_snapshot(index);
+  const auto page = value ? DirectoryView::decode(*value, index) : std::nullopt;
+  if (!page || page->role != DirectoryRole::kIndex || !has_valid_shape(*page) ||
+      page->inode_address != get_inode_address(id) || page->inode_generation != id.generation) {
+    transaction.index_snapshot_count = kMaxIndexSnapshotCount;
+    co_return {};
+  }
+  const std::span<const DirectoryChild> children = page->get_children();
+  session.hints.store_index(page->get_address(), {*page, {children.begin(), children.end()}});
+  if (!page->covers_hash(hash)) {
+    session.hints.erase_index(parent_hint_address);
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -176,6 +198,12 @@ Result<DirectoryView> Directory::descend_to_bucket(const DirectoryView& root, ui
       hint_address = child.address;
       continue;
     }
+    if (child.is_index && root.is_shared() &&
+        transaction_->index_snapshot_count < kMaxIndexSnapshotCount &&
+        transaction_->find_guard(resource) == nullptr &&
+        get_session().locks->get_cached_mode(resource) == LockMode::kNone) {
+      return restart_with_index_hint(resource, hash, hint_address);
+    }
     ResourceId& recent_bucket = hints.get_recent_bucket(inode.directory_root_address, hash);
     recent_bucket = child.is_index ? 0 : resource;
     if (may_update && !child.is_index) {
@@ -203,6 +231,15 @@ Result<DirectoryView> Directory::descend_to_bucket(const DirectoryView& root, ui
     }
   }
   return report_corrupt_page(root.get_address());
+}
+
+// A snapshot waits for at most one split. A lock would wait for all that are queued, and would then
+// delay the next for as long as this transaction waits for its bucket.
+tl::unexpected<Error> Directory::restart_with_index_hint(ResourceId index, uint64_t hash,
+                                                         uint64_t parent_hint_address) const {
+  ++transaction_->index_snapshot_count;
+  return transaction_->restart_after(std::bind_front(load_index_hint, std::ref(*transaction_),
+                                                     inode.id, index, hash, parent_hint_address));
 }
 
 // An ordinary restart would wait for `wrong_child` again, after the index.

@@ -91,6 +91,8 @@ class Directory {
   bool owns_page(const DirectoryFields& fields) const;
   Result<DirectoryView> descend_to_bucket(const DirectoryView& root, uint64_t hash, LockMode mode,
                                           bool may_update) const;
+  tl::unexpected<Error> restart_with_index_hint(ResourceId index, uint64_t hash,
+                                                uint64_t parent_hint_address) const;
   tl::unexpected<Error> drop_stale_hint(uint64_t address, ResourceId wrong_child) const;
   bool try_hold_bucket(ResourceId resource, LockMode mode) const;
 

@@ -81,6 +81,7 @@ struct TransactionAnnotations {
   const CoalescableName* coalescable_name = nullptr;  // Set while its bucket is being locked.
   ResourceId root_upgrade_resource = 0;               // The last one that Directory has asked for.
   bool counts_subdirectories = false;                 // Set by record_directory_change.
+  uint8_t index_snapshot_count = 0;                   // See Directory::restart_with_index_hint.
   bool has_recorded_access = false;                   // For Prefetcher::record_access.
   InodeUse inode_use = InodeUse::kContent;
   // A call of the filesystem returns its result. That call is answered, and local callers see the
