@@ -119,7 +119,7 @@ The long latencies above are no fault of a machine. Four more runs with one host
 
 These are of the sixth to tenth second of the load, and no lock server handed over. The first guess, the eviction of locks behind a slow link, was wrong: its counter stayed below 1 in 1,000 deliveries.
 The second is that each run's listing of a quiet `tmp/` starts merges, which leave a few wide buckets with long queues. The simulator does not confirm it: with 64 nodes of 8 mounts, a round trip of 8 ms and pauses of 14 to 30 s,
-the longest delivery took 0.7 s. It models neither the nodes' restart between runs, nor a round trip that grows from 2 to 10 ms with the load. **The cause is open,** and no test shows it.
+the longest delivery took 0.7 s. It models neither the nodes' restart between runs, nor a round trip that grows from 2 to 10 ms with the load. The pause turned out to be irrelevant: [the buckets of `new/` filled up together](bugs/450-index-convoy.md).
 
 ## What stands in the way
 
@@ -134,3 +134,4 @@ whose kernel cannot delay packets, had 1.9 s with and without the pause, and wer
 Which lock do the deliveries of 3 to 7 s wait for, and does a fix remove them? The stall was seen only with 64 machines for the nodes and four for the servers, so the cluster is the same as above.
 
 They wait for [one index page](bugs/450-index-convoy.md). Does the fix hold on the same kind of cluster, and does a [saturated lock server](bugs/451-handover-under-saturation.md) keep its shards there?
+Those entries have the results: the longest delivery fell from between 4.1 and 7.5 s to between 0.7 and 1.3 s, after a second fix.

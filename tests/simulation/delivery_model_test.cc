@@ -144,9 +144,12 @@ TEST_F(DeliveryModelTest, BucketsThatFillUpTogetherAreSplitInParallel) {
                        .changes_name = true,
                        .has_continuous_clocks = true});
   model.run_deliveries(1s);
+  const uint64_t initial_count = get_counter("fs.locked_index_lookups");
   const std::vector<Duration> latencies = model.run_deliveries(1s);
   ASSERT_GT(latencies.size(), 2000);
   EXPECT_LT(latencies.back(), 1500ms);
+  // Those would wait behind all queued splits.
+  EXPECT_LT(get_counter("fs.locked_index_lookups") - initial_count, latencies.size() / 10);
   model.stop_and_verify();
 }
 
