@@ -62,6 +62,7 @@ Task<Result<Bytes>> SimulatedDisk::read(uint64_t offset, uint64_t length) {
     co_return make_range_error(offset, length);
   }
   ++statistics_.read_count;
+  statistics_.read_bytes += length;
   if (!co_await wait_for_latency() || are_reads_failing_ ||
       (offset < failing_read_range_.second && offset + length > failing_read_range_.first)) {
     co_return make_io_error();

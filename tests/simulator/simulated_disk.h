@@ -28,6 +28,7 @@ class SimulatedDisk final : public BlockDevice {
     uint64_t write_count = 0;
     uint64_t flush_count = 0;
     uint64_t discard_count = 0;
+    uint64_t read_bytes = 0;
     uint64_t written_bytes = 0;
   };
 

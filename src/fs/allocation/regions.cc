@@ -109,23 +109,31 @@ Task<> return_region_runs(AllocationContext& session, SlotAllocator& slot_alloca
 
 Task<Result<std::optional<RegionCandidate>>> find_region(AllocationContext& session,
                                                          uint64_t first_region, ChunkKind kind,
-                                                         ChunkChoice expected_choice) {
-  std::optional<RegionCandidate> candidate;
+                                                         ChunkChoice expected_choice,
+                                                         size_t skip_count) {
+  std::vector<RegionCandidate> contiguous;
+  std::vector<RegionCandidate> fragmented;
   uint64_t visited_count = 0;
+  uint64_t visit_limit = UINT64_MAX;
   const auto visit = [&](uint64_t region, const DecodedRegion& decoded) {
     const RegionPage& page = decoded.page;
     if (choose_chunk(session.superblock, page, kind, ChunkChoice::kContiguous)) {
-      candidate = {region, ChunkChoice::kContiguous};
-      return false;
+      contiguous.push_back({region, ChunkChoice::kContiguous});
+      visit_limit = std::min(visit_limit, visited_count + kRegionsPerRead);
+    } else if (fragmented.size() <= skip_count &&
+               (decoded.may_omit_free_blocks() ||
+                choose_chunk(session.superblock, page, kind, ChunkChoice::kAny))) {
+      fragmented.push_back({region, ChunkChoice::kAny});
+      if (expected_choice == ChunkChoice::kAny) {
+        visit_limit = std::min(visit_limit, kRegionsPerRead);
+      }
     }
-    if (!candidate && (decoded.may_omit_free_blocks() ||
-                       choose_chunk(session.superblock, page, kind, ChunkChoice::kAny))) {
-      candidate = {region, ChunkChoice::kAny};
-    }
-    return ++visited_count < kRegionsPerRead || !candidate || expected_choice != ChunkChoice::kAny;
+    return ++visited_count < visit_limit && contiguous.size() <= skip_count;
   };
   CO_TRY(co_await scan_region_table(session, first_region, visit));
-  co_return candidate;
+  const std::vector<RegionCandidate>& candidates = contiguous.empty() ? fragmented : contiguous;
+  co_return candidates.empty() ? std::nullopt
+                               : std::optional(candidates[skip_count % candidates.size()]);
 }
 
 Task<Result<bool>> reserve_units(AllocationContext& session, RegionCandidate candidate,

@@ -21,9 +21,12 @@ struct RegionCandidate {
 
 // Searches the region table, from `first_region` around the volume, for units of `kind`. If
 // `expected_choice` is kAny, a fragmented region ends the search after one read of the table.
+// It passes over `skip_count` suitable regions, modulo their number, so that the nodes do not all
+// queue for the lock of the first one. See journal/scale.md.
 Task<Result<std::optional<RegionCandidate>>> find_region(AllocationContext& session,
                                                          uint64_t first_region, ChunkKind kind,
-                                                         ChunkChoice expected_choice);
+                                                         ChunkChoice expected_choice,
+                                                         size_t skip_count);
 
 // Moves up to `unit_count` units of a few chunks into the session's reservation. Returns false if
 // the region has no suitable chunk.

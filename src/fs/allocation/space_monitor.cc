@@ -19,34 +19,35 @@ constexpr Duration kNearlyFullInterval = std::chrono::seconds(10);
 }  // namespace
 
 Task<uint64_t> SpaceMonitor::estimate_unreserved_bytes() {
-  if (get_time() < expiry_time_) {
-    co_return unreserved_bytes_;
+  if (get_time() < hints_.expiry_time) {
+    co_return hints_.unreserved_bytes;
   }
   std::vector<uint64_t> inexact_regions;
   const Result<VolumeStatistics> space = co_await sum_regions(session_, &inexact_regions);
   if (!space || !inexact_regions.empty()) {
     // No call is refused because of a lower bound.
-    expiry_time_ = get_time() + kNearlyFullInterval;
-    co_return unreserved_bytes_ = UINT64_MAX;
+    hints_.expiry_time = get_time() + kNearlyFullInterval;
+    co_return hints_.unreserved_bytes = UINT64_MAX;
   }
-  unreserved_bytes_ = space->get_unreserved_bytes();
-  expiry_time_ =
+  hints_.unreserved_bytes = space->get_unreserved_bytes();
+  hints_.expiry_time =
       get_time() +
-      std::max<Duration>(std::chrono::microseconds(unreserved_bytes_ / kMaxFillBytesPerMicrosecond),
-                         kMinIntervalPerRegion * session_.superblock.get_region_count());
+      std::max<Duration>(
+          std::chrono::microseconds(hints_.unreserved_bytes / kMaxFillBytesPerMicrosecond),
+          kMinIntervalPerRegion * session_.superblock.get_region_count());
   nearly_full_gauge.set(space->is_nearly_full() ? 1 : 0);
   if (!space->is_nearly_full()) {
-    is_nearly_full_.reset();
-  } else if (!is_nearly_full_.is_set()) {
-    is_nearly_full_.set();
+    hints_.is_nearly_full.reset();
+  } else if (!hints_.is_nearly_full.is_set()) {
+    hints_.is_nearly_full.set();
     spdlog::warn("{}", describe_nearly_full_volume(*space));
   }
-  co_return unreserved_bytes_;
+  co_return hints_.unreserved_bytes;
 }
 
 Task<> SpaceMonitor::follow_nearly_full_volume() {
   while (true) {
-    co_await is_nearly_full_.wait();
+    co_await hints_.is_nearly_full.wait();
     co_await sleep_for(kNearlyFullInterval);
     co_await estimate_unreserved_bytes();
   }

@@ -15,22 +15,20 @@ class SpaceMonitor {
   Task<uint64_t> estimate_unreserved_bytes();
   // `byte_count` is an upper bound, so only the region table decides that nothing is left.
   void record_taken_bytes(uint64_t byte_count) {
-    if (unreserved_bytes_ > 0 && byte_count + kBlockBytes > unreserved_bytes_) {
+    if (hints_.unreserved_bytes > 0 && byte_count + kBlockBytes > hints_.unreserved_bytes) {
       expire_estimate();
     }
-    unreserved_bytes_ -= std::min(unreserved_bytes_, byte_count);
+    hints_.unreserved_bytes -= std::min(hints_.unreserved_bytes, byte_count);
   }
   // Makes the next estimate read the region table.
-  void expire_estimate() { expiry_time_ = Instant::min(); }
+  void expire_estimate() { hints_.expiry_time = Instant::min(); }
 
   // Notices the end of a shortage even if the node allocates nothing.
   Task<> follow_nearly_full_volume();
 
  private:
   AllocationContext& session_;
-  uint64_t unreserved_bytes_ = 0;
-  Instant expiry_time_ = Instant::min();
-  Event is_nearly_full_;
+  SpaceHints& hints_ = session_.node.space_hints;
 };
 
 }  // namespace tandemfs

@@ -59,8 +59,8 @@ SpaceManager::SpaceManager(OperationContext& session, LockGuard space_guard)
       service_(session, slot_allocator_),
       adopter_(session) {
   for (const ChunkKind kind : kUnitKinds) {
-    kinds_[kind].candidate.region =
-        session.node.options.node_id % session.superblock.get_region_count();
+    kinds_[kind].candidate.region = session.node.space_hints.last_found_region.value_or(
+        session.node.options.node_id % session.superblock.get_region_count());
     slot_allocator_.claim_times[kind] = get_time();
   }
   session.release_space_for_shortage =
@@ -275,8 +275,10 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
     if (state.candidate.choice == ChunkChoice::kContiguous) {
       state.search_time = now;
     }
-    const auto candidate = CO_TRY(
-        co_await find_region(session_, state.candidate.region + 1, kind, state.candidate.choice));
+    // After a failure it tries the regions in order, so that none comes twice before all others.
+    const size_t skip_count = failed_regions.empty() ? session_.node.options.node_id : 0;
+    const auto candidate = CO_TRY(co_await find_region(session_, state.candidate.region + 1, kind,
+                                                       state.candidate.choice, skip_count));
     if (!has_reserved && !candidate) {
       co_return tl::unexpected(has_reserved.error());
     }
@@ -284,6 +286,7 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
       co_return false;
     }
     state.candidate = *candidate;
+    session_.node.space_hints.last_found_region = candidate->region;
   }
   co_return true;
 }

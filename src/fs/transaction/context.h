@@ -11,6 +11,15 @@ namespace tandemfs {
 // A directory's inode number and the hash of a name in it.
 using NameKey = std::pair<uint64_t, uint64_t>;
 
+// What a node has learned from the region table. It takes 6 MB at 20 TiB, and all nodes rejoin at
+// once after a restart of the block server.
+struct SpaceHints {
+  uint64_t unreserved_bytes = 0;  // See SpaceMonitor.
+  Instant expiry_time = Instant::min();
+  Event is_nearly_full;
+  std::optional<uint64_t> last_found_region;
+};
+
 // The state of a node that survives the loss of its admission. LocalNode extends it.
 struct NodeContext {
   // Asks the node's caller to drop its references to the inode under `resource`.
@@ -21,6 +30,7 @@ struct NodeContext {
   Superblock superblock;
   uint64_t incarnation = 0;  // Of the volume. It is constant once `membership` exists.
   uint64_t allocatable_chunk_count = 0;
+  SpaceHints space_hints;
   std::unique_ptr<MembershipClient> membership;
   ReferenceTable references;
   uint64_t last_file_handle = 0;  // See OpenFile::handle.
