@@ -23,3 +23,24 @@ tandemfs bench --mounts DIR2/mnt/0,...,DIR2/mnt/7 --layout LAYOUT --warmup 2 --d
 ```
 
 The commit is not free of bugs: `simulation.md` lists those found in it afterwards.
+
+## Against a4275089, under one generator
+
+64 nodes of one mount, by [the current method](../docs/performance.md#method), in three alternating rounds. The baseline has no
+`--mounts-per-node` and no clock mode. Both get the generator of a4275089:
+
+```sh
+TANDEMFS=OLD/build/tandemfs GENERATOR=build/tandemfs MOUNT_COUNT=1 THREAD_COUNT=4 PREFILL=50000 bench/targets peak
+```
+
+Deliveries a second, p99 in ms, and the machine's steal time. Only the third round was quiet for both.
+
+| Round | Bound: c0704db | a4275089 | Unbound: c0704db | a4275089 |
+| --- | --- | --- | --- | --- |
+| 1 | 4,574; 109; 23% | 10,109; 58; 15% | 4,461; 141; 21% | 7,973; 60; 26% |
+| 2 | 12,440; 47; 0.5% | 16,670; 31; 5% | 8,626; 51; 0.6% | 11,722; 44; 14% |
+| 3 | 12,396; 42; 0.3% | 21,247; 23; 0.1% | 8,720; 51; 0.2% | 17,031; 24; 0.2% |
+
+The medians are 1.3 and 1.4 times the baseline's, and the quiet round is 1.7 and 2.0 times. CPU time for a delivery in that round, bound,
+fell from 1,639 to 1,032 µs. The baseline is faster than release 8ce94b6, which makes 4,556 bound, so a ratio to that release overstates the gain since the baseline.
+The baseline promises less: its create and write return before they are durable, so its delivery waits for two flushes.

@@ -7,7 +7,7 @@ directory grow? The target volume has 300 million files; 100 million took 61 GiB
 
 ## Method
 
-`bench/scale DIRECTORY` formats a sparse 20 TiB image with the default geometry and starts a block
+The sections up to the extrapolation are of an earlier `bench/scale`. It formats a sparse 20 TiB image with the default geometry and starts a block
 server and three lock servers. Four node processes (`tests/scale`) create files through the
 `FileSystem` interface, 64 at a time each: a third in `/hot/new`, and the rest in mailboxes of 400.
 Names have 32 bytes. One file in 100 has a body of 4 KiB, and the others are empty.
@@ -106,3 +106,35 @@ Nothing in this section was measured.
 
 The run says nothing about the allocation of data blocks on a nearly full 20 TiB volume: 0.3% of
 this one was in use.
+
+## Regions on a filled volume
+
+A node starts to allocate in the region of its id, and a region has 1.75 GiB. When that was full, it took the next one with space. So once 112 GiB
+were in use, all 64 nodes found the same region, queued for its lock, and later moved on together. Each refill holds that lock for a flush, and a new session needs several
+to grow its reservations. No benchmark had shown it, because each starts on an empty volume.
+
+Each session also began by reading the whole region table for root's reserve, which is 6 MB at 20 TiB. After a restart of the block server, all nodes do that at once.
+
+Two changes: node N passes over N suitable regions, and a node keeps its estimate of the free space and its last region across a rejoin. Measured in the simulator, with 64 nodes, 20 TiB and a flush latency of 1 ms. Each node
+creates and writes 300 files of 4 KiB in its own directory, 4 at a time. The simulator charges no time for bytes. The cells have the slowest node's first file and the whole run in ms, and the MiB read.
+
+| | Empty, after a rejoin | 130 GiB used, after the mount | 130 GiB used, after a rejoin |
+| --- | --- | --- | --- |
+| Before | 21; 241; 397 | 430; 1,603; 481 | 447; 1,611; 490 |
+| Only passing over regions | 21; 241; 397 | 21; 244; 485 | 23; 252; 490 |
+| Only the kept hints | 14; 235; 31 | 430; 1,603; 481 | 444; 2,343; 34 |
+| Both | 14; 235; 31 | 21; 244; 485 | 14; 241; 31 |
+
+A random start of the search was rejected on paper: every start among the full regions still ends at the first free one.
+
+## fsck on a disk
+
+The figures above were from tmpfs. On a disk, `fsck` used direct I/O with one request at a time. Its reads now run on 32 threads and complete in the order of their calls, which
+keeps the order of its messages. For 4 million files on ext4 on a loaded machine, three alternating runs took 2.2 to 2.6 s before and 1.5 to 1.9 s after. That volume is new,
+so its reads are large. Each extent node and scattered directory page of an aged one costs a request. `--repair` still reads one request at a time.
+
+## What still grows
+
+- **`statfs`** reads the whole region table: 22 ms at 15 TiB on a loaded machine. A cache would add to the documented lag of half a second, and was not built.
+- **A node's first allocation after its mount** reads the table once, and once more up to the first free region.
+- **`fsck`** takes about 380 MiB on an empty volume of 16 TiB, most of it for the table of chunks.

@@ -43,5 +43,16 @@ writes a tombstone under the same lock. So a target that is still invalid is dam
 
 Beside the benchmark with mail sizes, renaming consumers and racing renames, 14 scrubs in a row reported nothing, and the benchmark verified all deliveries.
 
-`usage` sorts up to 8 million inode addresses before it reads them. If the tree's files are scattered among many times more, the reads no longer merge,
-and the disk's IOPS decide. That case has not been measured.
+## One pass over the inodes
+
+`usage` first sorted up to 8 million names by inode address, and read their inodes. The files of an aged directory are scattered over the volume. At 300 million
+files such a batch has one inode in 19 kB, beyond the 8 KiB at which reads merge, so each file would cost one read of the disk. That is computed, and was not measured.
+
+| Option | Memory at 300 million files | |
+| --- | --- | --- |
+| A larger batch | 7.2 GB | The hash of each name is needed only for the few inodes that must be read under locks |
+| A directory index for each sector, in segments of 32 KiB, and a second walk for the names of invalid inodes | 1.3 GB | Chosen. It also counts a hard link or a renamed file once, without a further table |
+
+The reads now bypass the block server's cache, which a large tree would have emptied. On a new volume of 4 million files, which is the best case of the former code, and at a load average of
+60, three alternating runs took 4.5 to 5.2 s and 216 MiB before, and 4.3 to 4.6 s and 72 MiB after. Two thirds of the command's one thread go to TLS and the socket, for 512 bytes of each file.
+[scale.md](scale.md) has the rate on an idle machine.
