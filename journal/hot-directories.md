@@ -194,4 +194,11 @@ lock, found the page full and restarted. Their splits joined the end of a queue 
 | The early lock request alone | 10 | 17 | 1,001 to 1,290 |
 | Both | 980 | 849 | The same |
 
-Seed 6 of 64 nodes with 16 mounts still delivers 9 in its first second.
+Seed 6 of 64 nodes with 16 mounts still delivered 9 in its first second, until [splits stopped queueing at one index](bugs/450-index-convoy.md):
+
+| `--mounts-per-node 16`, seeds 6, 8, 9, 10, 11 and 16 | Deliveries in the first second | Longest delivery, s |
+| --- | --- | --- |
+| Before | 9; 798; 1,363; 4,690; 788; 7,792 | 1.9; 2.0; 1.4; 1.1; 1.4; 1.0 |
+| After | 5,774; 5,335; 6,587; 10,482; 11,680; 6,586 | 1.3; 1.1; 1.1; 0.8; 0.8; 1.0 |
+
+The first turns at the two roots remain. One node can still hold the root of `tmp/` exclusively while its rename waits for the root of `new/`.
