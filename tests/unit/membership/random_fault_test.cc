@@ -18,11 +18,13 @@ constexpr uint32_t kFaultCount = 60;
 
 class FaultSchedule {
  public:
-  explicit FaultSchedule(uint64_t seed, bool stops_server_clocks = false)
+  explicit FaultSchedule(uint64_t seed, bool stops_server_clocks = false,
+                         bool replaces_nodes = false)
       : server_count_(1 + seed % 4),
         node_count_(1 + seed / 4 % 5),
         cluster_(server_count_, seed),
-        random_(cluster_.simulator.get_random()) {
+        random_(cluster_.simulator.get_random()),
+        replaces_nodes_(replaces_nodes) {
     cluster_.config.clock_mode = ClockMode::kContinuous;
     cluster_.may_stop_clocks = stops_server_clocks;
   }
@@ -78,8 +80,8 @@ class FaultSchedule {
     if (process.is_alive()) {
       process.resume();
     } else if (index < node_count_) {
-      // Without a draw, which would change the schedule of each seed.
-      ++node_start_count_ % 2 == 0 ? cluster_.start_node(index) : cluster_.replace_node(index);
+      replaces_nodes_&& random_.draw_chance(0.5) ? cluster_.replace_node(index)
+                                                 : cluster_.start_node(index);
     } else if (index < node_count_ + server_count_) {
       cluster_.start_server(index - node_count_);
     } else {
@@ -132,7 +134,7 @@ class FaultSchedule {
   const uint32_t node_count_;
   TestCluster cluster_;
   Random& random_;
-  uint32_t node_start_count_ = 0;
+  const bool replaces_nodes_;  // Whether a restarted node may inherit its identity.
 };
 
 class RandomFaults : public testing::TestWithParam<uint32_t> {};
@@ -145,6 +147,10 @@ TEST_P(RandomFaults, KeepSafetyAndEndInRecovery) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     FaultSchedule(seed).run_schedule();
     FaultSchedule(seed, /*stops_server_clocks=*/true).run_schedule();
+    if (index % 3 == 0) {
+      FaultSchedule(seed, /*stops_server_clocks=*/index % 2 == 0, /*replaces_nodes=*/true)
+          .run_schedule();
+    }
   }
 }
 
