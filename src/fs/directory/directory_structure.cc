@@ -3,6 +3,22 @@
 #include "fs/directory/directory_split.h"
 
 namespace tandemfs {
+namespace {
+
+// The callers of split_full_bucket would retry forever if a bucket contradicted its index.
+Status check_cached_bucket(const Directory& directory, const IndexPath& path) {
+  if (path.indexes.empty() || directory.get_session().locks->get_cached_mode(
+                                  get_child_resource(path.child)) != LockMode::kExclusive) {
+    return {};
+  }
+  const DirectoryView bucket = TRY(directory.read_child(path.child, LockMode::kShared));
+  if (bucket.last_hash - bucket.first_hash != path.bucket_width) {
+    return report_corrupt_page(path.child.address);
+  }
+  return {};
+}
+
+}  // namespace
 
 Task<Status> restructure_directory(DirectoryContext& session, InodeId id, RestructuringStep step,
                                    uint64_t page_count) {
@@ -63,6 +79,7 @@ Task<Status> split_full_bucket(DirectoryContext& session, InodeId id, uint64_t h
     IndexPath path = TRY(read_index_path(directory, hash));
     // If another split came first, leave the queue without waiting for any other page.
     if (path.bucket_width != bucket_width) {
+      TRY(check_cached_bucket(directory, path));
       return true;
     }
     const bool is_root = path.indexes.empty();

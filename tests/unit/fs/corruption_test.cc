@@ -66,7 +66,6 @@ class CorruptionTest : public FileSystemTest {
     return directory;
   }
 
- private:
   std::map<uint64_t, Bytes> original_pages_;
 };
 
@@ -111,6 +110,34 @@ TEST_F(CorruptionTest, HashRangeAboveTheLimitIsNotListed) {
   const Scheduler::Activation activation(get_process(0));
   const auto listing = get_node(0).open_listing(directory);
   EXPECT_EQ(get_error(run(0, listing->read_entries(0, 10))), EIO);
+}
+
+TEST_F(CorruptionTest, FullBucketWhoseRangeDiffersFromItsIndexIsNotSplit) {
+  const InodeId directory = create_directory(0, root, "directory");
+  const auto create_entry = [&](size_t index) {
+    return create(0, directory, fmt::format("{:0250}", index));
+  };
+  size_t index = 0;
+  while (index < 20) {
+    ASSERT_TRUE(create_entry(index++));
+  }
+  stop_cluster();
+  const auto root_page = read_page<DirectoryPage>(
+      read_page<InodePage>(directory.number * kSectorBytes).directory_root_address);
+  edit_page<DirectoryPage>(decode_children(root_page).value().front().address,
+                           [](DirectoryPage& page) { ++page.last_hash; });
+  mount_all_nodes();
+  int error = 0;
+  while (error == 0 && index < 200) {
+    error = get_error(create_entry(index++));
+  }
+  EXPECT_EQ(error, EIO);
+  // TearDown would restore the bucket without its new entries.
+  stop_cluster();
+  edit_page<DirectoryPage>(decode_children(root_page).value().front().address,
+                           [](DirectoryPage& page) { --page.last_hash; });
+  original_pages_.clear();
+  mount_all_nodes();
 }
 
 TEST_F(CorruptionTest, AllocationFailsIfEveryRegionIsCorrupt) {
