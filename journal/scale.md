@@ -133,6 +133,24 @@ The figures above were from tmpfs. On a disk, `fsck` used direct I/O with one re
 keeps the order of its messages. For 4 million files on ext4 on a loaded machine, three alternating runs took 2.2 to 2.6 s before and 1.5 to 1.9 s after. That volume is new,
 so its reads are large. Each extent node and scattered directory page of an aged one costs a request. `--repair` still reads one request at a time.
 
+## On a disk, at 043f87c
+
+```sh
+VOLUME_SIZE=16383G SMALL_FILE_COUNT=200000 FILE_COUNT=5000000 POPULATING_NODE_COUNT=8 \
+  OPERATION_COUNT=1000 NODE_COUNT=16 MOUNT_COUNT=4 SMALL_CACHE_SIZE=64M bench/scale
+```
+
+One run on ext4, **on a loaded machine**, whose noise exceeds the differences. A tenth of the files are in `/hot/new`.
+
+| Measure | Result |
+| --- | --- |
+| `mkfs`; mount | 0.05 s, also for 20 TiB on tmpfs; 14 ms |
+| `usage` of 5 million files | 4.85 s, which is 1.03 million a second; 72 MiB |
+| `fsck` | 2.98 s, which is 1.7 million a second; 449 MiB |
+| Deliveries/s, 0.2 million files, three rounds | 5,984 (5,739 to 6,211) |
+| 5 million files | 6,487 (6,220 to 7,539) |
+| The same with a cache of 64 MiB, which is 2% of the volume's metadata but holds the directory | 6,078 (5,422 to 6,523) |
+
 ## What still grows
 
 - **`statfs`** reads the whole region table: 22 ms at 15 TiB on a loaded machine. A cache would add to the documented lag of half a second, and was not built.

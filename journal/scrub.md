@@ -55,4 +55,4 @@ files such a batch has one inode in 19 kB, beyond the 8 KiB at which reads merge
 
 The reads now bypass the block server's cache, which a large tree would have emptied. On a new volume of 4 million files, which is the best case of the former code, and at a load average of
 60, three alternating runs took 4.5 to 5.2 s and 216 MiB before, and 4.3 to 4.6 s and 72 MiB after. Two thirds of the command's one thread go to TLS and the socket, for 512 bytes of each file.
-[scale.md](scale.md) has the rate on an idle machine.
+[scale.md](scale.md) has further runs.
