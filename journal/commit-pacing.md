@@ -37,3 +37,11 @@ The cost: an array that has become slower for another reason makes each change w
 
 Pacing gains nothing there. The two slow runs are the two with 6% of steal time, and the nodes' CPU time rose by 13% in them, so the host is the likely cause. But steal time also looks like a queue and starts the pacing, and
 these runs cannot exclude that it adds to the loss. The gain on real machines has not been measured either.
+
+## A larger tolerance
+
+With a [large directory](large-directories.md#result), the disk's commits look like a queue, and most records are paced without shortening it. No pacing gave 26,543 and 27,112 deliveries a second against 25,475 at 2 million entries,
+and 27,340 against 24,009 and 25,905 at 9 million.
+
+A tolerated delay of 3 ms instead of 1 should end most pacing there. On the saturated link of `experiments/commit_pacing/measure --threads 1` it lost 7 to 13%: 3,572, 3,385 and 3,514 against 3,928, 3,873 and 3,798, in alternating runs on a
+busy machine. Deployments have a network, so the tolerance stays. To get both, a reply would have to state its time in the array, which the node could subtract.
