@@ -77,8 +77,16 @@ the directory grows. The rows are consecutive phases of 6 s and 12 s, without th
 
 Together they gain 11 to 21% at 9 million entries. That is 81 to 87% of the first table's rate at 50,000, which is from another virtual machine. The disk writes 3 to 5 kB more for a delivery.
 
-**The phase with whole pages only is unexplained.** Its counts lie between the others, and its rate is far below both. That run had a stall of 884 ms, so a slow period of the host's disk is likely, but one sample
-cannot show it. It matters at 20 million entries, where few gaps are cached. That size has not been measured: `bench/targets directory-sizes` takes about 10 minutes.
+The phase with whole pages only is far below the others. That run had a stall of 884 ms, so a slow period of the host's disk is likely. It would matter at 20 million entries, where few gaps are cached, so a second run
+imitated that size: 2 to 3 million entries, `--cache-size 128M --log-size 64M`, a cold age of 0.2 s, and three rounds of phases on a machine with other work. `tmp/` and the journals do not shrink with the cache, so the counts are higher.
+
+| Mechanisms | Deliveries/s | Writes in place | Commit, ms |
+| --- | --- | --- | --- |
+| Neither | 14,579; 14,134; 13,545 | 2.6 to 2.9 | 2.2 to 3.0 |
+| Whole pages only | 17,453; 17,941; 17,348 | 1.6 to 1.9 | 1.4 to 1.6 |
+| Both | 17,454; 17,500; 17,007 | 1.7 to 1.8 | 1.6 to 1.7 |
+
+Whole pages alone gain 20 to 28% there, and closing gaps nothing. A real directory of 20 million entries has not been measured: `bench/targets directory-sizes` takes about 10 minutes.
 
 The peak memory was 105 MiB for a node and 419 MiB for a lock server. A `ValueCache` alone, under the insertions of a directory of 42 million entries, stayed at 637 MiB for its limit of 512. A lock server's
 other state was 130 MiB with 64 nodes.
