@@ -110,10 +110,10 @@ this one was in use.
 ## Regions on a filled volume
 
 A node starts to allocate in the region of its id, and a region has 1.75 GiB. When that was full, it took the next one with space. So once 112 GiB
-were in use, all 64 nodes found the same region, queued for its lock, and later moved on together. Each refill holds that lock for a flush, and a new session needs several
+were in use, all 64 nodes found the same region, queued for its lock, and later moved on together. Each refill holds that lock for a flush, and a node that has just joined needs several
 to grow its reservations. No benchmark had shown it, because each starts on an empty volume.
 
-Each session also began by reading the whole region table for root's reserve, which is 6 MB at 20 TiB. After a restart of the block server, all nodes do that at once.
+After each join, a node also read the whole region table for root's reserve, which is 6 MB at 20 TiB. After a restart of the block server, all nodes do that at once.
 
 Two changes: node N passes over N suitable regions, and a node keeps its estimate of the free space and its last region across a rejoin. Measured in the simulator, with 64 nodes, 20 TiB and a flush latency of 1 ms. Each node
 creates and writes 300 files of 4 KiB in its own directory, 4 at a time. The simulator charges no time for bytes. The cells have the slowest node's first file and the whole run in ms, and the MiB read.

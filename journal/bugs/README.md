@@ -3,11 +3,11 @@
 One entry for each bug of f7b7a14 and later. A number is only an identifier. [cost.md](cost.md) has the cost of the fixes.
 [dovecot-dbox.md](dovecot-dbox.md) traces a loss of mail on mdbox to Dovecot. [final-check.md](final-check.md) has the check after the last fix,
 and [verdict-review.md](verdict-review.md) that of the cases that became [limits](../../docs/posix.md#limits).
+[test-review.md](test-review.md) and [documents-review.md](documents-review.md) are audits of the tests and the manual.
 
 ## Open
 
-One stall has no number, because no test reproduces it: [a load that returns after a pause](../time-on-separate-machines.md#a-load-that-returns-after-a-pause).
-Any other open bug has a line in the [README](../../README.md#known-issues) and an expected failure (`tests/known_bugs/known_bug.h`), which `ctest` reports as skipped when the bug shows.
+Each open bug has a line in the [README](../../README.md#known-issues) and an expected failure (`tests/known_bugs/known_bug.h`), which `ctest` reports as skipped when the bug shows.
 
 - 481: [A node behind a very slow link stalls others for more than 3 s](481-very-slow-link-stalls-others.md)
 
@@ -257,10 +257,14 @@ Any other open bug has a line in the [README](../../README.md#known-issues) and 
 | 420 | [A caller that stayed in the kernel stalled another node's rename](../entry-timeouts.md#decision) |
 | 421 | [EINVAL instead of ENOENT for a rename into a directory that has just been replaced](421-einval-for-a-replaced-descendant.md) |
 | 422 | [`close` returned 0 for lost buffered writes after the setting was turned off](422-close-hides-lost-buffer.md) |
+| 430 | [A rollback read the configuration that had just failed](430-rollback-reads-the-refused-configuration.md) |
+| 450 | [Splits queued at one index page](450-index-convoy.md) |
+| 451 | [A saturated lock server handed its shards over](451-handover-under-saturation.md) |
 | 480 | [The reload of a node from fstab failed after `systemctl daemon-reload`](480-reload-fails-after-daemon-reload.md) |
 | 482 | [A node that knew 100,000 directories was slow for 10 s after a rejoin](482-rejoin-slows-a-node-with-many-directories.md) |
 | 490 | [`snapshot create` on a block device warned that the volume had not been released](490-false-warning-for-a-snapshot.md) |
 | 491 | [A corrupt chunk header stopped every recovery that had a page of the chunk](491-chunk-header-stops-recovery.md) |
+| 540 | [A create retried forever in a bucket that contradicted its index](540-stale-bucket-retried-forever.md) |
 
 ## Leads
 

@@ -1,6 +1,6 @@
 # Independent check of format 3, the high-water marks and directory times
 
-By someone who wrote none of that code, on real processes and a heavily loaded machine. The builds were 51f96e1 and the two fixes
+By a model that wrote none of that code, on real processes and a heavily loaded machine. The builds were 51f96e1 and the two fixes
 that this check led to: [220](../bugs/220-repeated-boot-id-hides-older-image.md) and
 [221](../bugs/221-current-image-refused-after-older-one.md). Both came from asking what a wrong clock, and the remedy in each error message, would do.
 

@@ -1,8 +1,8 @@
 # Independent history check after the directory cache
 
-By someone who wrote none of the code under test, on real mounts under Linux 7.3, on a shared machine with a load average of 20 to 145. It aimed at the changes since 2934d10:
+By a model that wrote none of the code under test, on real mounts under Linux 7.3, on a shared machine with a load average of 20 to 145. It aimed at the changes since 2934d10:
 the directory cache, the early reply to CREATE, inherited confirmations, the transaction core, the FUSE dispatch, host groups and libtandemfs.
-No run lost data. The same person wrote the three fixes.
+No run lost data. The same model wrote the three fixes.
 
 | Bug | Found by | State |
 | --- | --- | --- |

@@ -1,8 +1,8 @@
 # Independent history check after the callers' entry timeouts
 
-By someone who wrote none of the code under test, on real mounts under Linux 7.3, on 32 shared CPUs with a load average of 100 to 470. It aimed at the changes since 95a7ccd:
+By a model that wrote none of the code under test, on real mounts under Linux 7.3, on 32 shared CPUs with a load average of 100 to 470. It aimed at the changes since 95a7ccd:
 the callers' entry timeouts, which were [removed again](../entry-timeouts.md) meanwhile, the skipped pings, shared appends and scans, held buckets, record pacing, slow links, reloads and `buffered_writes`.
-No run lost data that the documents promise to keep. The same person wrote the fixes of 421 and 422.
+No run lost data that the documents promise to keep. The same model wrote the fixes of 421 and 422.
 
 | Bug | Found by | State |
 | --- | --- | --- |

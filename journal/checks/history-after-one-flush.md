@@ -1,6 +1,6 @@
 # Independent history check after the single flushes and `clock_mode`
 
-By someone who wrote none of that code, on real mounts under Linux 7.3. All clusters shared six cores of a machine with a load average of 35 to 125,
+By a model that wrote none of that code, on real mounts under Linux 7.3. All clusters shared six cores of a machine with a load average of 35 to 125,
 so the runs say little about stalls. They found [241](../bugs/241-stopping-node-serves-old-pages.md), a stale `sendfile` on a stopping node that 8ce94b6 has too,
 and [240](../bugs/240-log-rule-rejects-missing-majority.md), a false alarm of the history checker. Both are fixed.
 

@@ -1,6 +1,6 @@
 # Independent check of the last code
 
-By someone who wrote none of the product, under Linux 7.3. The same person added [`bench/peak-history`](../../docs/history-checker.md), and the checker's
+By a model that wrote none of the product, under Linux 7.3. The same model added [`bench/peak-history`](../../docs/history-checker.md), and the checker's
 faults `node-process-kill`, `node-reload` and `node-slow-link`.
 
 ## Promises

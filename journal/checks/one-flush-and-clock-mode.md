@@ -1,6 +1,6 @@
 # Independent check of the single flushes and `clock_mode`
 
-By someone who wrote none of that code, on a heavily loaded machine. It covers [the journal's mirrors](../one-flush.md) (1aa004d),
+By a model that wrote none of that code, on a heavily loaded machine. It covers [the journal's mirrors](../one-flush.md) (1aa004d),
 [the log's parity](../block-log-one-flush.md) (9869e09) and [`clock_mode`](../clock-mode.md) (807c83f and 4d7c409). About a quarter of the crashes ran
 on these changes just before their merge, with the same journal and storage code. The others ran on b661067 with the fix of the one bug found,
 [251](../bugs/251-shortened-lease-is-forgotten.md).

@@ -1,6 +1,6 @@
 # Independent check of the standby, reloads, scrub, usage and the reserve
 
-By someone who wrote none of that code, from the manual, on one machine with a load average of 140 to 290. It also covers the
+By a model that wrote none of that code, from the manual, on one machine with a load average of 140 to 290. It also covers the
 [cache's locking](../cache-lock-convoy.md), the intent log's commits, corrupt ledger pages and holes over NBD. The builds were 74a1a3fa, f60cec77, 7e9546d8 and 97a08ff1.
 The load was `tandemfs bench` on three nodes, which verifies each delivery through another mount. No acknowledged data was lost, and no answer was wrong.
 

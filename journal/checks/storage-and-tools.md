@@ -1,6 +1,6 @@
 # Independent check of the storage changes, snapshots, the import and the library
 
-By someone who wrote none of that code, on a heavily loaded machine. It covers [batches](../write-batches.md), [deltas](../page-deltas.md), [released records](../released-records.md) and the parallel write-back.
+By a model that wrote none of that code, on a heavily loaded machine. It covers [batches](../write-batches.md), [deltas](../page-deltas.md), [released records](../released-records.md) and the parallel write-back.
 The builds were fe8012c (368 rounds of crashes), bf86b0b (240), 59a3298 (158) and 0872749 (12). The checker also wrote the fixes of the two bugs found,
 [310](../bugs/310-import-links-across-filesystems.md) and [311](../bugs/311-repair-skips-blocks.md), so those have had no second reader.
 
