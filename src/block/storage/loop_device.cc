@@ -14,6 +14,10 @@ Counter late_commit_counter("block.storage.writes_beyond_flush_latency");
 // Longer reads would keep the loop from its other connections.
 constexpr uint64_t kMaxInlineReadBytes = 256 * kKibibyte;
 
+// For each loop. Allocations are serial and wait for the image's writes, so a burst of them would
+// otherwise occupy every worker, and stop uncached reads.
+constexpr size_t kMaxAllocationCount = 2;
+
 // A copy of the export is complete without a log, and has no owner.
 Bytes erase_reserved_area(uint64_t offset, Bytes data) {
   const uint64_t begin = std::max(offset, kReservedAreaBegin);
@@ -201,8 +205,16 @@ Task<Status> LoopDevice::discard(uint64_t offset, uint64_t length) {
 }
 
 Task<Status> LoopDevice::allocate_range(uint64_t offset, uint64_t length) {
-  return run_on_worker(
+  // Only the server's stop cancels a request, so the count is always restored.
+  while (allocation_count_ == kMaxAllocationCount) {
+    co_await allocation_waiters_.wait();
+  }
+  ++allocation_count_;
+  const Status status = co_await run_on_worker(
       [&store = store_, offset, length] { return store.allocate_range(offset, length); });
+  --allocation_count_;
+  allocation_waiters_.notify_all();
+  co_return status;
 }
 
 Task<Status> LoopDevice::extend(uint64_t size) {

@@ -64,6 +64,8 @@ class LoopDevice final : public BlockDevice {
   uint64_t issued_ticket_count_ = 0;
   uint64_t served_ticket_count_ = 0;
   WaitQueue ticket_waiters_;
+  size_t allocation_count_ = 0;  // Of those that are on a worker.
+  WaitQueue allocation_waiters_;
 };
 
 }  // namespace tandemfs

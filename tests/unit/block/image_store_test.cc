@@ -554,6 +554,37 @@ TEST_F(ImageStoreTest, WriteWithADueTimeStillWaitsForItsCommit) {
   store.reset();
 }
 
+TEST_F(ImageStoreTest, BlockedAllocationsLeaveAWorkerForReads) {
+  constexpr int kRequestCount = 8;
+  EventLoop loop(generate_cluster_key());
+  boost::asio::thread_pool workers(3);
+  open_store();
+  LoopDevice device(loop, *store, workers, workers);
+  std::atomic<bool> has_read = false;
+  std::atomic<int> allocation_count = 0;
+  disk.on_allocation = [&] {
+    EXPECT_TRUE(wait_until([&] { return has_read.load(); }));
+    ++allocation_count;
+  };
+  const auto allocate_block = [&]() -> Task<> {
+    std::ignore = co_await device.allocate_range(kDataOffset, kBlockBytes);
+  };
+  const auto read_during_allocations = [&]() -> Task<> {
+    TaskScope scope;
+    for (int index = 0; index < kRequestCount; ++index) {
+      scope.spawn_inline(allocate_block());
+    }
+    const Result<Bytes> block = co_await device.read_uncached(kDataOffset, kBlockBytes);
+    EXPECT_TRUE(block);
+    has_read = true;
+    co_await scope.join();
+  };
+  loop.run(read_during_allocations());
+  EXPECT_EQ(allocation_count, kRequestCount);
+  workers.join();
+  store.reset();
+}
+
 TEST_F(ImageStoreTest, SyncFailsIfAConcurrentDurableWriteConsumedTheError) {
   std::future<Status> sync_status;
   disk.on_request = [&, is_first = true](const File&, bool) mutable -> Status {

@@ -16,7 +16,8 @@ struct LossyDisk {
   std::recursive_mutex mutex;
   // Called with `mutex` locked when a write or sync is in progress. An error fails it.
   std::function<Status(const File& file, bool is_sync)> on_request;
-  std::function<void()> after_read;  // Called with `mutex` unlocked.
+  std::function<void()> after_read;     // Called with `mutex` unlocked.
+  std::function<void()> on_allocation;  // Called with `mutex` unlocked.
 };
 
 class LossyFile final : public File {
@@ -65,6 +66,12 @@ class LossyFile final : public File {
   }
   Result<bool> discard(uint64_t offset, uint64_t length) override {
     return write(offset, Bytes(length), Durability::kVolatile).map([] { return true; });
+  }
+  Status allocate_range(uint64_t offset, uint64_t length) override {
+    if (disk_.on_allocation) {
+      disk_.on_allocation();
+    }
+    return File::allocate_range(offset, length);
   }
 
  protected:
