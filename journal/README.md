@@ -65,6 +65,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [One flush for a commit of the intent log](block-log-one-flush.md)
 - [The block server at the peak](block-server-at-the-peak.md)
 - [A lock convoy in the block server's cache](cache-lock-convoy.md)
+- [What the block server waits for](commit-stages.md)
 - [Which server owns a volume](volume-ownership.md)
 - [Fencing the block server's old host](host-fencing.md)
 - [High-water marks and incarnations](high-water-marks.md)
