@@ -20,10 +20,13 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [Separate machines](separate-machines.md)
 - [Modelling 64 machines on one](benchmark-set-up.md)
 - [Baseline](baseline.md)
+- [Against CephFS, GlusterFS and ext4](peers.md)
 - [Figures of earlier commits](released-figures.md)
 - [What a delivery costs, and why 64 mounts reach 20,000 a second](delivery-cost.md)
 - [One mount's serial section](serial-section.md)
 - [Wakeups, and the floor of a node's CPU time](wakeups.md)
+- [What a permission check costs the node](permission-check-cost.md)
+- [Address spaces on one CPU](address-spaces.md)
 - [Scale: 100 million files on 20 TiB](scale.md)
 - [Faults at the peak](faults-at-the-peak.md)
 
