@@ -6,6 +6,28 @@ After a fault under the highest load, no survivor may stall for over 3 s, and p9
 
 ## Results
 
+a9fba7c5, in the set-up below, for 10 s at 20,000 deliveries a second. The first run offered 25,000, and had a p99 of 0.65 s before its fault, so the rate was lowered.
+No run had an error or fenced a healthy node. Each cell has every run.
+
+| Fault | Longest stall, s | p99.9, s | Above 100 ms, % | p99 is normal after, s |
+| --- | --- | --- | --- | --- |
+| `node-crash`, two runs | 0.18; 0.19 | 0.035; 0.025 | 0.01; 0.01 | No interval's p99 exceeded 39 ms. The script prints 5.9 and 3.4, for later noise |
+| `node-kill` | 1.85; 1.90; 1.93 | 1.34; 1.51; 1.57 | 1.4; 1.6; 2.4 | 2.7; 2.7; 2.9 |
+| `lock-cut` | 1.05; 1.09; 1.02 | 1.04; 1.07; 0.99 | 27; 25; 30 | 3.9; 4.4; 4.6 |
+| `block-restart` | 1.13; 1.11; 1.17 | 1.33; 1.25; 1.43 | 46; 38; 53 | **5.7**; 4.9; **6.4** |
+| The same, and one node knows 100,000 directories; one run | 1.31 | 3.24 | 45 | **More than 8.7** |
+| `block-failover` at 10,000 a second, on tmpfs; one run | 2.22 | 2.36 | 88 | **More than 9.1** |
+
+- A killed node delays as few deliveries as a paused one. The 44% below came from the backlog before that fault. Its stall is the lease, and 27 to 38 ms of replay.
+- `lock-cut` is 1.0 s until the view drops the server, and then a backlog that drains at 21,000 to 33,000 a second.
+- `block-restart` is 0.43 s until the server has read 330 MB of its log, 0.23 s for the election and the verification of the journals, 0.28 s of replay, and about 0.2 s for the rejoin.
+  For the next 1.5 s the cluster makes only 16,000 to 26,000 a second, so the backlog drains late. Cold caches are the likely cause; that was not measured.
+- The node with 100,000 directories was still 3 s behind at the end. It shares its CPU with two other nodes and their callers. [Bug 482](bugs/482-rejoin-slows-a-node-with-many-directories.md) removed the miss only where the node has spare CPU time.
+- Through loop devices the cluster drains at 13,000 a second. With `group_sync` a delivery costs 6.4 device writes of 32 kB in all, and 1.7 reads of the owner record (16 nodes).
+  The guess that the loop driver's one worker is the limit was not confirmed: no kernel thread exceeded 24% of a CPU, although that work moves between threads. The cause is open.
+
+### The first measurement
+
 29ca7d2 on 32 virtual CPUs, 64 nodes of 8 mounts, bound, `continuous`, 50,000 entries, 20,000 deliveries a second for 11 s. **One run of each fault.** The highest rate was 33,600.
 No run had an error or fenced a healthy node. A new block server admits every node once more, which is not counted.
 
@@ -44,6 +66,7 @@ And a killed helper thread that already has its reply could apply it after the s
 exited or sleeps. No test holds such a thread off its CPU. File locks need nothing: their holders were already killed after the successor's admission, and no call of theirs is answered before.
 
 With 16 nodes on a busy machine, the successor started 125 ms after the kill, the journal was replayed after 190 ms, and the node served after 230 ms.
+In three alternating runs at 2,500 a second, the survivors' longest stall fell from 1.86, 1.94 and 2.01 s to 0.18, 0.22 and 0.20 s, and the delayed share from 4.7 to 10.8% to at most 0.16%.
 
 ## A rename that waits for a dead node
 

@@ -33,6 +33,8 @@ A third host was left out. Two standbys would both fence the owner and not each 
 - **A read-only device** opens for writing on Linux. The standby now asks with `BLKROGET` at each poll. A device that rejects writes without that flag still shows as ready.
 
 The manual's procedure has run under systemd 252 in one emulated machine, with a second unit and loop device as the other host. It found [bug 480](bugs/480-reload-fails-after-daemon-reload.md).
+After that fix, one run passed and one failed. In the second, the host's load average was above 600, the owner's clean stop took 3 s, and the standby fenced it before it had released the volume.
+A slow final sync would do the same on a real host, and the manual now says so.
 
 ## The lease after the fence
 

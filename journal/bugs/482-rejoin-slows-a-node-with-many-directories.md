@@ -18,4 +18,7 @@
 | The cache alone | 1,500/s | 2.3 s, and falling from 3.3 s after the fault | More than 9 s |
 | Both | 750/s | 0.5 s | 2.6 s |
 
+In three further alternating runs at 750/s, p99.9 fell from 7.7, 2.9 and 5.2 s to 0.28, 0.50 and 0.27 s, and p99 was normal after 0.9, 2.9 and 1.1 s instead of 7.4 s or more.
+[At the peak](../faults-at-the-peak.md#results), where the node shares a busy CPU, the 5 s are still missed.
+
 **Test.** `SubmountCacheTest` counts the reads. No test checks the latency.
