@@ -20,15 +20,15 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [Separate machines](separate-machines.md)
 - [Modelling 64 machines on one](benchmark-set-up.md)
 - [Baseline](baseline.md)
-- [Against CephFS, GlusterFS and ext4](peers.md)
 - [Figures of earlier commits](released-figures.md)
 - [What a delivery costs, and why 64 mounts reach 20,000 a second](delivery-cost.md)
 - [One mount's serial section](serial-section.md)
 - [Wakeups, and the floor of a node's CPU time](wakeups.md)
-- [What a permission check costs the node](permission-check-cost.md)
-- [Address spaces on one CPU](address-spaces.md)
 - [Scale: 100 million files on 20 TiB](scale.md)
 - [Faults at the peak](faults-at-the-peak.md)
+- [Large directories, long runs and many nodes](large-directories.md)
+- [Against CephFS, GlusterFS and ext4](peers.md)
+- [Address spaces on one CPU](address-spaces.md)
 
 ## Locks and directories
 
@@ -57,7 +57,6 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [Any free block serves inodes, pages and data](block-conversion.md)
 - [Extended attributes, ACLs and preallocation](extended-attributes.md)
 - [Large files](large-files.md)
-- [Large directories, long runs and many nodes](large-directories.md)
 - [Open, unlinked files on a full volume or in a full table](full-volumes.md)
 - [A reserve for root](root-reserve.md)
 
@@ -68,11 +67,11 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [One flush for a commit of the intent log](block-log-one-flush.md)
 - [The block server at the peak](block-server-at-the-peak.md)
 - [A lock convoy in the block server's cache](cache-lock-convoy.md)
-- [What the block server waits for](commit-stages.md)
 - [Which server owns a volume](volume-ownership.md)
 - [Fencing the block server's old host](host-fencing.md)
 - [High-water marks and incarnations](high-water-marks.md)
 - [A standby block server](standby.md)
+- [What the block server waits for](commit-stages.md)
 
 ## Failures and recovery
 
@@ -106,6 +105,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [Appends of many nodes to one file](shared-appends.md)
 - [syncfs](syncfs.md)
 - [Refusing unidentifiable callers and unprivileged nodes](unidentified-callers.md)
+- [What a permission check costs the node](permission-check-cost.md)
 
 ## Runtime and network
 
