@@ -247,10 +247,7 @@ void EntryCache::start_revocation(InodeId directory) {
       record_revoked_grant(found->second);
       end_timeout(found->second);
     }
-    // A call whose parent is the directory itself waits for its move in GETATTR.
-    if (nodes_.get_node(id).child_count == 0) {
-      continue;
-    }
+    // Also without children: a call in progress can add one before the dentry has moved.
     if (has_removed_descendant(id)) {
       end_all_timeouts();
       continue;
