@@ -6,7 +6,9 @@
 #include <sys/xattr.h>
 
 #include <atomic>
+#include <future>
 #include <random>
+#include <vector>
 
 #include "cluster/cached_paths.h"
 #include "cluster/cpu_occupation.h"
@@ -127,6 +129,47 @@ TEST_P(DirectoryCacheTest, DescriptorFollowsTheRenameOfACachedSource) {
   ASSERT_EQ(get_errno(renameat(parent.get(), "source", parent.get(), "target")), 0);
   EXPECT_EQ(get_status(local / "parent/target").st_ino, get_status(renamed).st_ino);
   EXPECT_EQ(get_path(renamed), local / "parent/target");
+}
+
+// Bug 520. Node 1 moves "inner" out of "outer" just before node 0 sends the RENAME of "other" into
+// "inner". The rename of "outer" then runs before the dentry of "inner" can follow, so the kernel
+// has "other" below "outer". The volume never has that ancestry.
+TEST_P(DirectoryCacheTest, RenameOfACachedSourceMeetsNoAncestryThatAQueuedRenameHasCreated) {
+  for (const char* name : {"a/outer/middle/inner", "b/other", "c"}) {
+    create_directories(local / name);
+  }
+  const FileDescriptor outer_parent = open_file(local / "a", O_PATH);
+  const FileDescriptor other_parent = open_file(local / "b", O_PATH);
+  const FileDescriptor inner = open_file(local / "a/outer/middle/inner", O_PATH);
+  const FileDescriptor other = open_file(local / "b/other", O_PATH);
+  // Another node's first use of a new directory would end its timeout. So would the helper that
+  // follows the move, if "outer" were the parent.
+  const FileDescriptor remote_inner = open_file(remote / "a/outer/middle/inner", O_PATH);
+  std::vector<std::future<int>> results;
+  const auto start_rename = [&](const FileDescriptor& from, const char* name,
+                                const FileDescriptor& to) {
+    results.push_back(std::async(std::launch::async, [name, from = from.get(), to = to.get()] {
+      return get_errno(renameat(from, name, to, name));
+    }));
+  };
+  {
+    // The kernel locks a moved directory last, and holds the mount's rename mutex meanwhile.
+    const KernelDirectoryLock lock(local / "b/other");
+    start_rename(other_parent, "other", inner);
+    EXPECT_TRUE(wait_for_thread('D', "vfs_rename"));
+    start_rename(outer_parent, "outer", other);
+    EXPECT_TRUE(wait_for_thread('D', "renameat", "self", /*thread_count=*/2));
+    cache_local_directory("a/outer");
+    results.push_back(std::async(std::launch::async, [&] {
+      return try_rename(remote / "a/outer/middle/inner", remote / "c/inner");
+    }));
+    EXPECT_TRUE(
+        wait_until([&] { return list_names(remote.string() + ".1/a/outer/middle").empty(); }));
+  }
+  for (std::future<int>& result : results) {
+    EXPECT_EQ(result.get(), 0);
+  }
+  EXPECT_EQ(try_open(remote / "c/inner/other/outer", O_PATH), 0);
 }
 
 // The timeout of an entry then outlasts the node's locks.

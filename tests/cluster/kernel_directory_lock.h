@@ -55,10 +55,10 @@ inline Path get_path(const FileDescriptor& file) {
   return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get()));
 }
 
-// Waits until a thread of `process` has `state`, and `frame` in its kernel stack. The state is 'D'
-// in a wait for a kernel lock, and 'S' in one for a request.
-inline bool wait_for_thread(char state, std::string_view frame,
-                            const std::string& process = "self") {
+// Waits until `thread_count` threads of `process` have `state`, and `frame` in their kernel stacks.
+// The state is 'D' in a wait for a kernel lock, and 'S' in one for a request.
+inline bool wait_for_thread(char state, std::string_view frame, const std::string& process = "self",
+                            ptrdiff_t thread_count = 1) {
   const auto contains = [](const Path& path, std::string_view text) {
     std::string content;  // Stays empty if the thread has exited.
     std::getline(std::ifstream(path), content, '\0');
@@ -69,8 +69,8 @@ inline bool wait_for_thread(char state, std::string_view frame,
            contains(thread.path() / "stack", frame);
   };
   return wait_until([&] {
-    return std::ranges::any_of(std::filesystem::directory_iterator("/proc/" + process + "/task"),
-                               is_match);
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/" + process + "/task"),
+                                 is_match) >= thread_count;
   });
 }
 
