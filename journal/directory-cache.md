@@ -59,7 +59,7 @@ Under repeated starvation, timeouts for any caller gave 55,940 stale results in 
 | **The inode lock, which `MoveWatcher` holds for every known directory anyway** | Chosen. No message, no new lock and no change in any transaction. The mount hears of *every* move that concerns it before the commit, so it also ends the timeouts of that directory's ancestors and descendants |
 
 The first cache had rejected the inode lock, because `utimes` would wait for every kernel. That is still so, but only for a cached directory or one with
-known children (since [bug 520](bugs/README.md), any directory below a cached one), and for one helper thread instead of a timeout. The changer holds its parents' locks meanwhile, so ending a timeout must need no lock.
+known children (since [bug 520](bugs/520-einval-behind-a-queued-rename.md), any directory below a cached one), and for one helper thread instead of a timeout. The changer holds its parents' locks meanwhile, so ending a timeout must need no lock.
 
 No timeout is granted while a watch lacks its guard or a dentry is to be checked. So every cached entry is right whenever the move helper runs, which excludes 41.
 After a move that the mount has had to follow, that lasts up to a second.

@@ -219,6 +219,8 @@ replaced by the commands of the guide's last section.
 
 ## The history checker
 
+The [last run](checks/last-code.md#separate-machines) is with the other checks of that code.
+
 ### After the speed work
 
 The array, three lock servers and eight nodes had a machine each, with default settings. The nodes' clocks

@@ -264,6 +264,7 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 482 | [A node that knew 100,000 directories was slow for 10 s after a rejoin](482-rejoin-slows-a-node-with-many-directories.md) |
 | 490 | [`snapshot create` on a block device warned that the volume had not been released](490-false-warning-for-a-snapshot.md) |
 | 491 | [A corrupt chunk header stopped every recovery that had a page of the chunk](491-chunk-header-stops-recovery.md) |
+| 520 | [EINVAL for a rename that was queued behind one whose target had just been moved](520-einval-behind-a-queued-rename.md) |
 | 540 | [A create retried forever in a bucket that contradicted its index](540-stale-bucket-retried-forever.md) |
 
 ## Leads
