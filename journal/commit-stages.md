@@ -27,7 +27,7 @@ Each event loop now gives allocations two workers at most. That change has a tes
 The one call at 40,000 a second had bursts of allocation requests that took 130 to 200 ms, at 3.4, 6.7 and 10.0 s. A node fills a chunk of 8 MiB every 3.3 s, and all 64 had started together.
 Each of a node's 16 writers then asks for the next chunk and waits. The server allocates one range at a time, about 200 in a burst, at 0.6 ms each.
 
-**This is the likely cause of the stall, and it is not fixed.** The original run had no such timers. The remedy is that a node allocates its next chunk in the background, once, before it needs it.
+That looked like the cause of the stall, although the original run had no such timers. [Later runs](#the-remedy-gained-nothing) did not confirm it. **The stall is not fixed.**
 
 | Other suspect | Evidence |
 | --- | --- |
@@ -36,6 +36,22 @@ Each of a node's 16 writers then asks for the next chunk and waits. The server a
 | The sync that ends a checkpoint | Under 1% of the time |
 
 Allocating 64 MiB ahead in the server gave 71,877 puts a second against 70,723, and nothing for large writes. It would hold 4 GiB of the host's space for 64 nodes.
+
+### The remedy gained nothing
+
+64 nodes at 40,000 puts a second on 6b46dfb0, without the compiler profile, on a machine with Linux 7.3 that ran one emulated guest besides. Each pair of rows alternated.
+
+| Build | p99 of each run, ms | Longest stall, ms |
+| --- | --- | --- |
+| Unchanged. Its first run met a compilation, and is left out | 14; 11 | 61; 48 |
+| Without the writes during a sync and the limit on allocations (5b1013f1, 8de752c3) | 12; 10; 51 | 50; 46; 104 |
+| Unchanged | 15; 40; 25 | 34; 75; 72 |
+| A node allocates in the background when it reserves the blocks (`experiments/allocation_ahead`) | 24; 20; 29 | 75; 60; 77 |
+| No allocation at all, which is unsafe | 236; 8; 9 | 114; 49; 40 |
+| Unchanged, on tmpfs | It made only 31,000 a second | 141; 115; 119 |
+
+Allocation may explain a p99 of 20 ms instead of 9, but stalls of 40 ms and more remain without it. No counter checked that the background requests came early enough.
+The disk's own stalls are the remaining suspect.
 
 ## Overlapping commits
 

@@ -218,3 +218,65 @@ Microseconds for each delivery in these runs: 64 nodes, bound and `continuous` u
 | One mount | 506 (497 to 511) | 170 (167 to 172) | 197 (192 to 199) | 86 (82 to 86) | 37 (37 to 38) |
 | One mount, 8ce94b6 | 2,249 (2,213 to 2,310) | 1,247 (1,236 to 1,268) | 1,132 (1,111 to 1,150) | 172 (168 to 180) | 29 |
 | The one call, closed loop | 60 (58 to 64) | 22 (21 to 23) | 61 (60 to 61) | 9 | 72 (72 to 74) |
+
+## Commit bdefca2
+
+By the same method, alternating with 8ce94b6. Steal time was up to 4% in the first round, which gave most of the minimums, and below 1% in the others.
+
+| Workload | Variables | `continuous` | `stoppable` | 8ce94b6 |
+| --- | --- | --- | --- | --- |
+| 64 nodes of 8 mounts, bound | | 33,613 (26,137 to 34,006); p99 34 (33 to 43) | 24,754 (22,383 to 24,973); p99 42 (41 to 46) | 10,909 (7,257 to 10,955); p99 71 (69 to 108) |
+| The same, unbound | | 23,055 (21,609 to 24,377); p99 39 (36 to 39) | | 8,223 (6,240 to 8,368); p99 90 (89 to 119) |
+| Bound, 2 million entries | `PREFILL=2000000` | 26,248 (24,578 to 29,058); p99 47 (37 to 64) | | |
+| Bound, host names | `HOST_NAMES=1` | 39,417 (31,865 to 39,559); p99 28 (27 to 42) | 28,852 (28,144 to 29,115); p99 38 (37 to 40) | |
+| 64 nodes of one mount, bound | `MOUNT_COUNT=1 THREAD_COUNT=4` | 20,049 (18,985 to 20,599); p99 22 (21 to 25) | 16,064 (15,851 to 16,216); p99 25 | 4,556 (3,601 to 4,582); p99 82 (82 to 100) |
+| The one call, 64 nodes of one mount, bound, host names | `MOUNT_COUNT=1 THREAD_COUNT=16 HOST_NAMES=1 BENCH_OPTIONS='--method put'` | 92,623 (87,964 to 97,077); p99 38 (38 to 52) | | |
+| The same, open loop at 40,000/s | Also `--rate 40000` in `BENCH_OPTIONS` | 39,964 (39,957 to 39,978); p99 5.4 (4.5 to 129) | | |
+| 64 nodes onto one name, unbound, for 4 s | `bench/targets one-name` | 4,647 (4,606 to 4,826); p99 21 (20 to 21) | | 1,665 (1,428 to 1,695); p99 49 (48 to 56) |
+
+| Workload | Nodes | Generator | Block server | Lock servers | Machine idle, % |
+| --- | --- | --- | --- | --- | --- |
+| 8 mounts | 454 (440 to 547) | 194 (190 to 226) | 103 (98 to 115) | 54 (54 to 66) | 16 (14 to 19) |
+| 8 mounts, unbound | 814 (798 to 865) | 280 (267 to 305) | 141 (135 to 149) | 83 (76 to 84) | 2 (2 to 3) |
+| 8 mounts, 2 million entries | 525 (515 to 540) | 218 (215 to 227) | 109 (109 to 110) | 68 (68 to 73) | 23 (15 to 25) |
+| 8 mounts, host names | 368 (361 to 399) | 185 (183 to 202) | 88 (87 to 89) | 17 (16 to 20) | 18 (17 to 27) |
+| 8 mounts, `stoppable` | 676 (658 to 727) | 219 (213 to 234) | 174 (165 to 177) | 64 (63 to 67) | 13 (11 to 14) |
+| 8 mounts, 8ce94b6 | 1,582 (1,564 to 2,024) | 308 (306 to 376) | 526 (525 to 649) | 106 (104 to 139) | 13 (12 to 21) |
+| One mount | 593 (575 to 606) | 213 (204 to 219) | 190 (187 to 192) | 85 (83 to 86) | 31 (31 to 33) |
+| One mount, 8ce94b6 | 2,269 (2,265 to 2,684) | 1,275 (1,254 to 1,302) | 1,132 (1,127 to 1,281) | 177 (171 to 211) | 30 (29 to 35) |
+| The one call, closed loop | 70 (70 to 76) | 22 (21 to 23) | 44 (43 to 45) | 11 | 56 (55 to 59) |
+
+Mail servers on that commit, with senders that were threads of one process:
+
+| Messages a second | tandemfs | ext4 | FUSE requests; commits for each |
+| --- | --- | --- | --- |
+| Postfix `virtual`, 16 sessions | 253 (159 to 280) | 693 | 65; 15 |
+| The same, until 95% are delivered | 417 (296 to 543) | 674 | |
+| Dovecot LMTP, 16 sessions | 128 (121 to 147) | 398 | 343; 16 |
+
+The next rates are of commit 5874664, which also cached directories' attributes and sent up to half fewer requests. It made 297, 630 and 163 in the rows above, so expect lower rates here too.
+The request counts are without that cache.
+
+| Messages or files a second, 5874664 | tandemfs | ext4 | FUSE requests; commits for each |
+| --- | --- | --- | --- |
+| Dovecot LMTP, one session | 45 | 70 | 337; 17 |
+| Postfix, 10 MiB | 0.3 | 4.6 | 2,620; 2,568 |
+| `SELECT` of new messages | 671 | 16,900 | 20; 1 |
+| `FETCH` | 574 | 4,030 | 44; 0 |
+| `STORE`, one command for each | 96 | 1,450 | 169; 6 |
+| `EXPUNGE` | 690 | 16,900 | 12; 1 |
+| `cp -a`; `rsync -a`; `tar x` | 140; 99; 62 | 1,450; 1,320; 2,360 | 18, 38 and 26; 6, 8 and 15 |
+| `ls -lR`; `grep -r` | 1,790; 1,380 | 32,100; 13,400 | 23 and 11; 0 |
+| `rm -rf` | 499 | 10,500 | 7; 1 |
+
+## From bdefca2 to 2535068e
+
+[The current figures](../docs/performance.md#deliveries) are from another machine of the same kind, with more steal time. The two commits did not alternate, so only large differences count.
+
+- **2 million entries** rose from 26,200 to 30,400 a second, and are no longer slower than 50,000 within the noise. See [large directories](large-directories.md).
+- **The median with 50,000 entries fell** from 33,600 to 28,700. The best run rose from 34,000 to 34,700, and one of the slower two had 4% of steal time. The other had none, but a node took 541 µs instead of 440, and all other rows of that round were slow too.
+- **The preload library** doubled, by [its cached mount table](one-path.md#the-mount-table).
+- **The one call** rose from 92,600 to 107,200. **Its p99 at 40,000 a second became worse:** 19, 35 and 99 ms, against 4.5, 5.4 and 129. Each run had a stall of 70 ms or more.
+  The guess was that allocations now wait longer for the image's direct writes. [Reverting that change](commit-stages.md#the-remedy-gained-nothing) made no difference beyond the noise, so the cause is open.
+
+The filter that shortened this output removed the first digit of a p99 between 90 and 100 ms. The four such values were restored from their p50 and p99.9.
