@@ -108,3 +108,43 @@ On another machine, [three runs of 6 s](../docs/performance.md#deliveries) made 
 | CPUs idle, % | 29 | 19 |
 
 A durable write now takes 1.8 ms in the block server instead of 3.0. The waits for locks, for CPUs and for a record's start took up that gain. A node is busy for 21% of the time and runnable for 52%.
+
+## The fourth table
+
+Commit 2535068e, after the changes for [large directories](large-directories.md): the first table's job, 256,512 deliveries into 2 million entries. One run, with 2% steal time.
+On another machine, [three runs of 6 s](../docs/performance.md#deliveries) made 23,013 to 30,537 a second.
+
+| | f902b12 | 2535068e |
+| --- | --- | --- |
+| Deliveries/s | 24,837 | 26,199 |
+| The job, s, against the limit of 4.3 | 10.33 | **9.79** |
+| Half; 90%; all of the nodes had finished, s | 10.05; 10.19; 10.33 | 9.47; 9.68; 9.79 |
+| p50 and p99, ms | 18.9; 38.9 | 17.2; 41.0 |
+| FUSE requests | 16 | 22.3 |
+| **Mean latency, ms** | **19.57** | **18.02** |
+| Computing: generator; node | 0.19; 0.47 | 0.21; 0.51 |
+| The generator waits for a CPU, and a request for its node | 3.28 | 3.56 |
+| Cluster locks; of that, revocations | 3.10; 0.80 | 4.01; 0.72 |
+| Three journal writes: in the block server; in sockets and run queues; before their start | 9.91; 2.43; 0.13 | 5.64; 2.92; 0.94 |
+| Other waits | 0.05 | 0.23 |
+| A node is busy; runnable, % | 18; 34 | 21; 51 |
+| The three lock servers, busy % | 69, 51, 64 | 59, 56, 58 |
+| CPUs idle, % | 27 | 20 |
+
+The tail is 1% of the time. The last nodes share a CPU with two others, and a request waits 3.8 ms for them, against 2.0 for the first.
+
+**The job takes 2.3 times its limit, and CPU time stands in the way.** A node waits for a CPU two and a half times as long as it runs. [58% of its time is in the kernel](permission-check-cost.md#the-profile),
+and its own code has no function above 1%. Only two changes of the load reached 40,000 a second: a host name for each node, which removes the lock round trips, and the one call, which removes the requests.
+
+## Five minutes
+
+`RATE=20000 bench/targets headline` on 2535068e, one run without steal time. The directory grew from 2 to 8.2 million entries, and all 6.2 million deliveries were verified.
+p50 was 8.2 ms, p99 70 ms, p99.9 137 ms, and the longest stall 122 ms. An earlier commit [had not held 24,000](large-directories.md#measurements-before-the-changes), so no higher rate was offered.
+
+| Minute | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Deliveries/s | 20,002 | 19,999 | 20,001 | 20,001 | 19,995 |
+| p99, ms | 41 | 69 | 73 | 82 | 80 |
+| Mean time of a disk write, ms | 0.31 | 0.41 | 0.48 | 0.62 | 0.68 |
+
+p99 follows the disk, whose writes become more scattered as the directory grows. So a long run has a second limit, below that of the CPUs.
