@@ -39,6 +39,8 @@ enum class PlantedBug {
   kKeepCachedEntries,
   kIgnoreLostCreate,
   kIgnoreLostBuffer,
+  kUseStaleDeltaBase,
+  kSkipLockedCacheShard,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

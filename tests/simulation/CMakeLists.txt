@@ -24,9 +24,13 @@ if(TANDEMFS_PLANTED_BUGS)
     list(FIND bugs ${bug} bug_index)
     # The bugs of the high-water marks need a rollback, which tests/unit/membership simulates.
     # Buffered writes break the model's durability, so tests/unit/write_buffers has their bug.
-    if(bug_index GREATER 0 AND NOT bug MATCHES "Mark|LostBuffer")
+    # The simulator has no threads, so tests/unit/block has the bug of the block server's cache.
+    if(bug_index GREATER 0 AND NOT bug MATCHES "Mark|LostBuffer|CacheShard")
+      string(COMPARE EQUAL ${bug} UseStaleDeltaBase needs_reuse)
       add_test(NAME planted.${bug} COMMAND simulate --planted-bug ${bug_index} --seeds 6000
-                                           --max-failures 1 --timeout 60 --jobs ${job_count})
+                                           $<${needs_reuse}:--reuse>
+                                           --max-failures 1 --timeout 60 --jobs ${job_count}
+               COMMAND_EXPAND_LISTS)
       set_tests_properties(planted.${bug} PROPERTIES LABELS planted TIMEOUT 900
                                                      PASS_REGULAR_EXPRESSION "FAILED seed")
     endif()

@@ -23,6 +23,8 @@ struct Options {
   uint32_t timeout_seconds = 300;
   uint64_t max_failure_count = 20;
   bool is_contended = false;
+  bool is_resized = false;
+  bool reuses_blocks = false;
   bool is_verbose = false;
   bool prints_counters = false;
 };
@@ -51,8 +53,10 @@ bool run_scenario(const Options& options, const Scenario& scenario) {
 int run_seed(const Options& options, uint64_t seed, std::span<std::atomic<uint64_t>> totals) {
   const Scenario scenario = options.large_node_count > 0
                                 ? make_large_cluster_scenario(seed, options.large_node_count)
-                            : options.is_contended ? draw_contended_scenario(seed)
-                                                   : draw_scenario(seed);
+                            : options.is_contended  ? draw_contended_scenario(seed)
+                            : options.is_resized    ? draw_resized_scenario(seed)
+                            : options.reuses_blocks ? draw_block_reuse_scenario(seed)
+                                                    : draw_scenario(seed);
   const bool has_passed =
       std::ranges::all_of(list_variants(scenario),
                           [&](const Scenario& variant) { return run_scenario(options, variant); });
@@ -113,6 +117,11 @@ int run_program(int argc, char** argv) {
       ->check(CLI::Range(2U, kMaxNodeCount));
   app.add_flag("--contended", options.is_contended, "Let 6 to 12 nodes write the same directories")
       ->excludes("--nodes");
+  app.add_flag("--resized", options.is_resized,
+               "Draw any valid sizes of journals, chunks and caches")
+      ->excludes("--nodes", "--contended");
+  app.add_flag("--reuse", options.reuses_blocks, "Reuse directory blocks behind stale hints")
+      ->excludes("--nodes", "--contended", "--resized");
   app.add_option("--timeout", options.timeout_seconds, "The limit for one seed, in real seconds");
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
   app.add_flag("--verbose", options.is_verbose, "Log every fault, operation and protocol event");

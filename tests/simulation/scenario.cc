@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <bit>
+
 namespace tandemfs {
 namespace {
 
@@ -169,6 +171,43 @@ Scenario draw_contended_scenario(uint64_t seed) {
   if (scenario.is_disk_small) {
     add_workload(scenario, random, "fill");
   }
+  return scenario;
+}
+
+Scenario draw_resized_scenario(uint64_t seed) {
+  Random random(seed ^ 0x512e);
+  // Each power of two is equally likely.
+  const auto draw_size = [&random](uint64_t minimum, uint64_t maximum, uint64_t alignment) {
+    const uint64_t start = minimum << random.draw_below(std::bit_width(maximum / minimum) - 1);
+    return round_down(random.draw_between(start, 2 * start), alignment);
+  };
+  Scenario scenario = draw_scenario(seed);
+  ClusterSettings& cluster = scenario.cluster;
+  FormatOptions& format = cluster.format;
+  const uint64_t data_bytes = cluster.disk_bytes - cluster.node_count * format.journal_bytes;
+  format.journal_bytes = draw_size(kMinJournalBytes, 8 * kMebibyte, kBlockBytes);
+  format.chunk_bytes = draw_size(
+      kMinChunkBytes, scenario.is_disk_small ? format.chunk_bytes : kMaxChunkBytes, kBlockBytes);
+  cluster.disk_bytes = round_down(cluster.node_count * format.journal_bytes * 9 / 8 + data_bytes +
+                                      random.draw_below(format.chunk_bytes),
+                                  kSectorBytes);
+  cluster.locks.max_cached_locks = draw_size(4, 16384, 1);
+  cluster.lock_server.max_value_bytes = draw_size(kKibibyte, 16 * kMebibyte, 1);
+  return scenario;
+}
+
+Scenario draw_block_reuse_scenario(uint64_t seed) {
+  Random random(seed);
+  Scenario scenario{.seed = seed,
+                    .cluster = draw_resized_scenario(seed).cluster,
+                    .burst_count = 2,
+                    .reuses_blocks = true};
+  ClusterSettings& cluster = scenario.cluster;
+  cluster.format.chunk_bytes = std::min(cluster.format.chunk_bytes, 256 * kKibibyte);
+  cluster.disk_bytes =
+      cluster.node_count * round_up(cluster.format.journal_bytes * 9 / 8, kMebibyte) +
+      random.draw_between(24, 48) * kMebibyte;
+  add_workload(scenario, random, "tree");
   return scenario;
 }
 

@@ -27,6 +27,7 @@ struct Scenario {
   bool is_disk_small = false;
   bool loses_power_before_audit = false;
   bool uses_fault_variants = false;  // See FaultInjector.
+  bool reuses_blocks = false;        // See check_block_reuse.
   // This node is killed after the faults and never returns, so others must reclaim its space.
   std::optional<uint32_t> retired_node;
 
@@ -43,6 +44,12 @@ std::vector<Scenario> list_variants(Scenario scenario);
 // Has the settings and faults of draw_scenario, but enough writers of each directory for the long
 // queues at which a directory splits two levels at once.
 Scenario draw_contended_scenario(uint64_t seed);
+
+// Has the workloads and faults of draw_scenario, and any valid sizes instead of round ones.
+Scenario draw_resized_scenario(uint64_t seed);
+
+// Has those sizes, few operations, and a small volume on which it runs check_block_reuse.
+Scenario draw_block_reuse_scenario(uint64_t seed);
 
 // `node_count` nodes deliver into one directory while nodes and a lock server fail. The seed adds
 // other workloads between any of the nodes, and four faults of any type.

@@ -10,6 +10,7 @@
 #include "simulation/checker/directory_times.h"
 #include "simulation/checker/linearizability.h"
 #include "simulation/simulation_log.h"
+#include "simulation/workloads/block_reuse.h"
 #include "simulation/workloads/damaged_read.h"
 #include "simulation/workloads/directory_mirror.h"
 #include "simulation/workloads/workload.h"
@@ -104,6 +105,9 @@ class Simulation {
     TRY(audit_workloads());
     TRY(check_mirrors());
     TRY(remove_all_files());
+    if (scenario_.reuses_blocks) {
+      TRY(check_block_reuse(cluster_));
+    }
     const uint32_t writer = draw_mounted_node();
     TRY(check_damaged_read(cluster_, writer, draw_mounted_node()));
     return check_space_is_returned(empty_volume);

@@ -52,6 +52,7 @@ constexpr std::array kRarePathCounters = {
     "replay.invalid_pages_replaced",
     "replay.mirror_reads",
     "simulation.cached_entry_hits",
+    "simulation.checked_deltas",
     "simulation.crash_images_with_journals",
     "simulation.enospc_errors",
     "simulation.replayer_faults",
@@ -84,6 +85,18 @@ TEST(SimulationTest, ContendedFixedSeedsPassAndSplitTwoLevelsAtOnce) {
     expect_simulation_passes(draw_contended_scenario(seed));
   }
   EXPECT_GT(count_splits(), split_count);
+}
+
+TEST(SimulationTest, ResizedFixedSeedsPass) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    expect_simulation_passes(draw_resized_scenario(seed));
+  }
+}
+
+TEST(SimulationTest, BlockReuseFixedSeedsPass) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    expect_simulation_passes(draw_block_reuse_scenario(seed));
+  }
 }
 
 std::vector<uint64_t> read_failed_seeds() {

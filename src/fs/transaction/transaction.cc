@@ -3,11 +3,14 @@
 #include "fs/transaction/transaction.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
+#include "format/directory_page.h"
+#include "format/inode_pages.h"
 #include "fs/buffer/block_io.h"
 #include "journal/batch_io.h"
 
@@ -32,6 +35,35 @@ bool is_directory_page(ResourceId resource) {
   const ResourceClass resource_class = get_resource_class(resource);
   return resource_class == ResourceClass::kRoot || resource_class == ResourceClass::kIndex ||
          resource_class == ResourceClass::kBucket;
+}
+
+// A stale hint or inode number can lead to a block that has another use by now. Its page then
+// changes without `resource`, so neither that lock's cache nor its server may keep the image.
+bool is_under_other_lock(ResourceId resource, ByteSpan image) {
+  if (is_bug_planted(PlantedBug::kUseStaleDeltaBase)) {
+    return false;
+  }
+  const ResourceClass resource_class = get_resource_class(resource);
+  ByteReader body(image.subspan(sizeof(PageHeader)));
+  switch (get_page_header(image).type) {
+    case PageType::kDirectory: {
+      const DirectoryRole role =
+          body.read_struct<DirectoryFields>().value_or(DirectoryFields()).role;
+      return resource_class != (role == DirectoryRole::kRoot    ? ResourceClass::kRoot
+                                : role == DirectoryRole::kIndex ? ResourceClass::kIndex
+                                                                : ResourceClass::kBucket);
+    }
+    case PageType::kInode: {
+      const uint32_t mode = body.read_struct<InodeFields>().value_or(InodeFields()).mode;
+      return resource_class != (S_ISDIR(mode) ? ResourceClass::kDirectory : ResourceClass::kFile);
+    }
+    case PageType::kExtentNode:
+    case PageType::kXattr:
+    case PageType::kOrphanOverflow:
+      return true;
+    default:
+      return false;
+  }
 }
 
 Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
@@ -304,9 +336,13 @@ Task<Status> Transaction::read_from_disk(PageRequest request) {
   SharedBytes image;
   if (const auto extracted = extract_image(page, address, session_.superblock.volume_id)) {
     image = share_bytes({extracted->begin(), extracted->end()});
+  }
+  const bool is_value = address == get_resource_address(resource_id);
+  const bool is_cacheable = image && !(is_value && is_under_other_lock(resource_id, *image));
+  if (is_cacheable) {
     cache_image(resource_id, address, image);
   }
-  if (!image || address != get_resource_address(resource_id)) {
+  if (!is_cacheable || !is_value) {
     pinned_pages_[{resource_id, address}] = std::move(image);
   }
   co_return {};
@@ -331,7 +367,10 @@ void Transaction::write_image(ResourceId resource_id, uint64_t address, Bytes im
   CHECK(get_guard(resource_id).get_mode() == LockMode::kExclusive);
   const auto buffered = std::ranges::find(pages_, address, &BufferedPage::address);
   if (buffered == pages_.end()) {
-    pages_.push_back({resource_id, address, std::move(image)});
+    const bool is_new = std::ranges::any_of(claims_, [address](const Claim& claim) {
+      return address >= claim.run.address && address < claim.run.get_end();
+    });
+    pages_.push_back({resource_id, address, std::move(image), is_new});
   } else {
     buffered->image = std::move(image);
   }

@@ -242,6 +242,7 @@ class Transaction : public TransactionAnnotations {
     ResourceId resource_id = 0;
     uint64_t address = 0;
     Bytes image;
+    bool is_new = false;  // This transaction has allocated it, so no image of it is a delta's base.
   };
 
   template <typename T>

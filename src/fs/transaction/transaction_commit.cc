@@ -114,11 +114,9 @@ void Transaction::append_to_journal() {
     if (const HeldLock* held = find_lock(page.resource_id)) {
       LockCache& cache = held->guard.get_cache();
       cache.is_modified = true;
-      // For a newly allocated page, the cache can hold an image from an earlier use of the block.
+      // A base must be the page's previous version, or replay cannot rebuild the page.
       if (page.address == get_resource_address(page.resource_id) &&
-          std::ranges::none_of(claims_, [&](const Claim& claim) {
-            return page.address >= claim.run.address && page.address < claim.run.get_end();
-          })) {
+          (!page.is_new || is_bug_planted(PlantedBug::kUseStaleDeltaBase))) {
         updates.back().base = cache.value;
       }
     }

@@ -7,6 +7,7 @@
 #include "block/block_server.h"
 #include "format/incarnation.h"
 #include "membership/view_record.h"
+#include "simulation/checker/delta_bases.h"
 
 namespace tandemfs {
 namespace {
@@ -43,6 +44,8 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, const ClusterSettings& 
   disk_.set_write_observer([this](uint64_t offset) {
     if (offset == kViewRecordOffset) {
       observe_view_record();
+    } else if (const Status status = check_delta_bases(disk_, superblock_, offset); !status) {
+      errors_.push_back(status.error().message);
     }
   });
 }
