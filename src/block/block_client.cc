@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <array>
 #include <map>
@@ -369,6 +370,10 @@ class NbdClient final : public BlockClient {
         request.command == nbd::kExtend || request.command == nbd::kTrim ||
         request.command == nbd::kAllocate) {
       return Error{request.command == nbd::kRead ? EIO : code, std::move(message)};
+    }
+    if (code == EINVAL) {
+      spdlog::error("the block server has rejected a malformed request, which is a bug: {}",
+                    message);
     }
     return make_error(code, std::move(message));
   }

@@ -49,9 +49,13 @@ void RingReleaser::post_next_release() {
   intervals_.pop_front();
   released_byte_count.add(length);
   position_limit_ = position + distance;
+  // A release has whole blocks, and `distance` can end in the middle of one.
+  const uint64_t mirror_position = round_up(position + distance, kBlockBytes);
+  const uint64_t mirror_length =
+      round_down(position + distance + length, kBlockBytes) - mirror_position;
   segments_ = {
       WriteSegment{area_.get_ring_address(position), length, 0, 0, kReleasedSectors},
-      WriteSegment{area_.get_ring_address(position + distance), length, 0, 0, kReleasedSectors}};
+      WriteSegment{area_.get_ring_address(mirror_position), mirror_length, 0, 0, kReleasedSectors}};
   batch = {segments_, {}};
   mode = BatchMode::kLazy;
   device_.post_write(*this);
