@@ -3,6 +3,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/injected_delay.h"
+
 namespace tandemfs {
 
 // A mutex that spins before it sleeps. Every write takes several that are held for a few
@@ -12,11 +14,13 @@ namespace tandemfs {
 class AdaptiveMutex {
  public:
   void lock() {
+    inject_delay();
     if (!try_lock()) {
       wait_for_lock();
     }
   }
   void unlock() {
+    inject_delay();
     if (state_.exchange(kUnlocked, std::memory_order_release) == kAwaited) {
       wake_waiter();
     }

@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "base/counter.h"
+#include "base/injected_delay.h"
+#include "base/planted_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -95,8 +97,15 @@ void copy_sectors(SectorMask sectors, const AlignedBlock& source, AlignedBlock& 
   });
 }
 
+// Call it with the shards locked, before the append.
+uint64_t get_log_position(const LogWriter* log) {
+  return log != nullptr ? log->get_head_position() : kNoLogPosition;
+}
+
 // `part` gets `prefix` and then zeros.
-void store_part(CachePage& page, const BlockPart& part, ByteSpan prefix) {
+void store_part(CachePage& page, const BlockPart& part, ByteSpan prefix, uint64_t log_position) {
+  inject_delay();
+  page.log_position = std::min(page.log_position, log_position);
   uint8_t* const output = &(*page.data)[part.offset_in_block];
   std::fill(std::ranges::copy(prefix, output).out, output + part.length, 0);
   page.valid_sectors |= part.get_sectors();
@@ -269,11 +278,12 @@ size_t BlockCache::write_some(uint64_t offset, ByteSpan data, LogWriter* log) {
     CachePage* const page = get_writable_page(shard, part.block_offset);
     const LogWriter::Record record{offset + part.offset_in_range,
                                    data.subspan(part.offset_in_range, part.length)};
+    const uint64_t log_position = get_log_position(log);
     if (page == nullptr || (log != nullptr && !log->try_append({&record, 1}))) {
       return false;
     }
     const bool is_rewrite = page->valid_sectors == kAllSectors && part.length == kBlockBytes;
-    store_part(*page, part, record.data);
+    store_part(*page, part, record.data, log_position);
     queue_page(shard, *page);
     shard.touch_page(*page, is_rewrite);
     return true;
@@ -294,6 +304,7 @@ Result<bool> BlockCache::try_write_batch(const WriteBatch& batch, LogWriter* log
     }
     return part.page == nullptr;
   });
+  const uint64_t log_position = get_log_position(log);
   const bool is_accepted =
       missing == parts.end() && (log == nullptr || log->try_append_batch(batch));
   for (const BatchPart& part : std::ranges::subrange(parts.begin(), missing)) {
@@ -301,7 +312,7 @@ Result<bool> BlockCache::try_write_batch(const WriteBatch& batch, LogWriter* log
     // Journals fill a block in several writes, which are no reuse.
     const bool is_rewrite = (part.page->valid_sectors & part.get_sectors()) != 0;
     if (is_accepted) {
-      store_part(*part.page, part, part.prefix);
+      store_part(*part.page, part, part.prefix, log_position);
       queue_page(shard, *part.page);
     }
     shard.touch_page(*part.page, is_rewrite);
@@ -348,7 +359,7 @@ Result<size_t> BlockCache::write_through_some(uint64_t offset, ByteSpan data) {
     if (page == nullptr) {
       return false;
     }
-    store_part(*page, part, data.subspan(part.offset_in_range, part.length));
+    store_part(*page, part, data.subspan(part.offset_in_range, part.length), kNoLogPosition);
     shard.touch_page(*page);
     block_offsets.push_back(part.block_offset);
     return true;
@@ -392,11 +403,21 @@ std::vector<DiskRange> BlockCache::list_unwritten_blocks(DiskRange range) {
   return blocks;
 }
 
-std::vector<uint64_t> BlockCache::take_queued_offsets() {
+uint64_t BlockCache::find_first_log_position() {
+  uint64_t position = kNoLogPosition;
+  for (const std::unique_ptr<Shard>& shard : shards_) {
+    const std::lock_guard lock(shard->mutex);
+    position = std::min(position, shard->find_first_log_position());
+  }
+  return position;
+}
+
+std::vector<uint64_t> BlockCache::take_queue(bool locks_all_shards) {
   is_exhausted_ = false;
   std::vector<uint64_t> offsets;
   for (size_t index = 0; index < shards_.size(); ++index) {
-    if (!queue_flags_[index]) {
+    if ((!locks_all_shards || is_bug_planted(PlantedBug::kSkipLockedCacheShard)) &&
+        !queue_flags_[index]) {
       continue;
     }
     Shard* const shard = shards_[index].get();
@@ -495,10 +516,12 @@ Status BlockCache::write_blocks(std::span<const uint64_t> block_offsets,
                         append_write(writes, block_offset + offset, copy.subspan(offset, length));
                       });
     page->dirty_sectors = 0;
+    page->log_position = kNoLogPosition;
     page->is_queued = false;
     pages.push_back(page);
   }
 
+  inject_delay();
   Status status = image_.write_ranges(writes);
   spare_buffer = std::move(buffer);
   image_write_counter.add(writes.size());
@@ -535,7 +558,10 @@ void BlockCache::invalidate_range(uint64_t offset, uint64_t length) {
     }
     page->valid_sectors &= ~part.get_sectors();
     page->dirty_sectors &= page->valid_sectors;
-    page->is_queued &= !page->is_clean();
+    if (page->is_clean()) {
+      page->is_queued = false;
+      page->log_position = kNoLogPosition;
+    }
     if (page->valid_sectors == 0) {
       shard.remove_page(*page);
     } else {

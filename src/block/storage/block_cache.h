@@ -41,8 +41,11 @@ class BlockCache {
   // full.
   bool try_log_block(uint64_t block_offset, LogWriter& log);
 
-  // Empties the write-back queue, and returns its block offsets in ascending order.
-  std::vector<uint64_t> take_queued_offsets();
+  // Empties the write-back queue, and returns its block offsets in ascending order. They cover each
+  // write that was logged before this call, even if it had not returned.
+  std::vector<uint64_t> take_queued_offsets() { return take_queue(/*locks_all_shards=*/true); }
+  // The lowest CachePage::log_position, which the log's tail must not pass.
+  uint64_t find_first_log_position();
   // Returns the ascending `block_offsets` together with the cached blocks that close short gaps
   // between them, and makes those dirty. The result must be passed to write_back.
   std::vector<uint64_t> add_gap_blocks(std::span<const uint64_t> block_offsets);
@@ -63,7 +66,8 @@ class BlockCache {
   // being written.
   Status write_back(std::span<const uint64_t> block_offsets,
                     std::vector<uint64_t>* failed_offsets = nullptr);
-  Status write_back_all() { return write_back(take_queued_offsets()); }
+  // The same for all writes that have returned. That is too little for a checkpoint.
+  Status write_back_all() { return write_back(take_queue(/*locks_all_shards=*/false)); }
   // Writes a prefix of `data` to the image, without logging or keeping it, and returns its length.
   Result<size_t> write_through_some(uint64_t offset, ByteSpan data);
   // Forgets the sectors of a range, even dirty ones.
@@ -91,6 +95,7 @@ class BlockCache {
   uint64_t visit_blocks(uint64_t offset, uint64_t length, const Visitor& visit);
   CachePage* get_writable_page(Shard& shard, uint64_t block_offset);
   void queue_page(Shard& shard, CachePage& page);
+  std::vector<uint64_t> take_queue(bool locks_all_shards);
   enum class ReadMode : uint8_t { kFillsCache, kUsesCache, kUsesUnwrittenBlocks };
   Status read_in_batches(uint64_t offset, std::span<uint8_t> output, ReadMode mode);
   Status read_batch(uint64_t offset, std::span<uint8_t> output, ReadMode mode);
@@ -100,7 +105,8 @@ class BlockCache {
 
   File& image_;
   const std::unique_ptr<BlockArena> arena_;
-  // One for each shard. They are contiguous, because each commit without a log reads them all.
+  // One for each shard. They are contiguous, because each commit without a log reads them all. A
+  // write sets its flag before it returns, but after its append to the log.
   std::vector<std::atomic<bool>> queue_flags_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::atomic<uint64_t> queued_count_ = 0;

@@ -40,8 +40,17 @@ void CacheShard::touch_page(CachePage& page, bool is_reuse) {
 
 void CacheShard::remove_page(CachePage& page) {
   unlink_page(page);
+  page.log_position = kNoLogPosition;
   pages_by_offset_.erase(page.offset);
   free_pages_.push_back(&page);
+}
+
+uint64_t CacheShard::find_first_log_position() const {
+  uint64_t position = kNoLogPosition;
+  for (const CachePage& page : pages_) {
+    position = std::min(position, page.log_position);
+  }
+  return position;
 }
 
 void CacheShard::unpin_offset(uint64_t offset) {

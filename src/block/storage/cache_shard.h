@@ -10,9 +10,13 @@
 
 namespace tandemfs {
 
+inline constexpr uint64_t kNoLogPosition = UINT64_MAX;
+
 struct CachePage : boost::intrusive::list_base_hook<> {
   uint64_t offset = 0;
   AlignedBlock* data = nullptr;
+  // The log's head before the first logged write since the page's last write-back began.
+  uint64_t log_position = kNoLogPosition;
   SectorMask valid_sectors = 0;
   SectorMask dirty_sectors = 0;
   bool is_queued = false;  // For write-back, since it became dirty.
@@ -37,6 +41,8 @@ class CacheShard {
   // Keeps the page from being evicted until the next touch_page.
   void unlink_page(CachePage& page);
   size_t get_capacity() const { return capacity_; }
+  // The lowest CachePage::log_position.
+  uint64_t find_first_log_position() const;
 
   // The page of a pinned offset, present or future, is not evicted.
   void pin_offset(uint64_t offset) { ++pin_counts_[offset]; }

@@ -7,7 +7,9 @@
 #include <boost/asio/post.hpp>
 #include <future>
 
+#include "base/check.h"
 #include "base/counter.h"
+#include "base/injected_delay.h"
 
 namespace tandemfs {
 namespace {
@@ -177,6 +179,7 @@ void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
           })));
     }
     slice_counter.add();
+    inject_delay();
     const Status stamp_status = log_.stamp_head_position();
     std::vector<uint64_t> failed_offsets;
     const Status write_status = cache_.write_back(cache_.add_gap_blocks(slice), &failed_offsets);
@@ -191,6 +194,7 @@ void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
 
 Status Checkpointer::run_checkpoint() {
   const uint64_t start_position = log_.get_head_position();
+  inject_delay();
   Sweep sweep{cache_.take_queued_offsets(), SweepPacer(cache_, log_)};
   run_sweep_worker(sweep, 0);
   TRY(sweep.stamp_status);
@@ -205,6 +209,9 @@ Status Checkpointer::run_checkpoint() {
     spdlog::error("{} unwritable blocks stay in the intent log, the first at offset {}: {}",
                   failed_offsets.size(), failed_offsets.front(), write_status.error().to_string());
   }
+  // The log has the only durable copy of a dirty block, so no record of one may precede the tail.
+  CHECK(cache_.find_first_log_position() >= start_position);
+  inject_delay();
   TRY(log_.advance_tail(start_position));
   checkpoint_counter.add();
   return {};

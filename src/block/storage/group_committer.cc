@@ -7,6 +7,8 @@
 
 #include <future>
 
+#include "base/injected_delay.h"
+
 namespace tandemfs {
 namespace {
 
@@ -110,7 +112,9 @@ void GroupCommitter::run_commits(const char* thread_name) {
     lock.unlock();
 
     const auto start_time = std::chrono::steady_clock::now();
+    inject_delay();
     const Status status = commit_();
+    inject_delay();
 
     lock.lock();
     status_ = status;

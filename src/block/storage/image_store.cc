@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "base/injected_delay.h"
 #include "block/storage/log_replay.h"
 
 namespace tandemfs {
@@ -139,6 +140,7 @@ Result<bool> ImageStore::try_write_batch(const WriteBatch& batch) {
 }
 
 void ImageStore::schedule_commit() {
+  inject_delay();
   if (log_ && log_->get_buffered_bytes() >= kEagerCommitBytes) {
     committer_.request_commit();
   } else {
@@ -214,6 +216,7 @@ Status ImageStore::revoke_records(uint64_t offset, uint64_t length) {
   const LogWriter::Record sync_record = log_->make_sync_record();
   const LogWriter::Record revocation{.image_offset = offset,
                                      .flagged_length = length | kRevocationFlag};
+  inject_delay();
   while (!log_->try_append(std::array{sync_record, revocation})) {
     TRY(wait_for_space());
   }

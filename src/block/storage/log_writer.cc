@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/counter.h"
+#include "base/injected_delay.h"
 
 namespace tandemfs {
 namespace {
@@ -161,6 +162,7 @@ Status LogWriter::commit() {
   }
   TRY(log_.write_ranges_durably(pending_writes_));
   logged_byte_counter.add(group.size());
+  inject_delay();
   head_position_ = header.position + group.size();
   if (layout_.has_parity()) {
     return {};
@@ -218,6 +220,7 @@ Status LogWriter::stamp_and_sync_image() {
     TRY(write_stamp(stamp_));
   }
   TRY(image_.sync());
+  inject_delay();
   completed_sync_count_ = stamp_.sync_count;
   return {};
 }
@@ -233,6 +236,7 @@ Status LogWriter::advance_tail(uint64_t position) {
   TRY(stamp_and_sync_image());
   header_.tail_position = position;
   TRY(write_header());
+  inject_delay();
   tail_position_ = position;
   return {};
 }

@@ -1,1 +1,5 @@
 add_test_program(block tandemfs_block tandemfs_simulator)
+if(TANDEMFS_PLANTED_BUGS)
+  add_test(NAME planted.Preemption COMMAND block_test --gtest_filter=PreemptionTest.*)
+  set_tests_properties(planted.Preemption PROPERTIES LABELS planted TIMEOUT 900)
+endif()

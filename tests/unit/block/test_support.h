@@ -37,6 +37,11 @@ inline Status replay_log(File& log, File& image, uint64_t cache_bytes = kMinCach
   return TRY(ImageStore::create(image, &log, {.cache_bytes = cache_bytes}))->close();
 }
 
+class OpenGate final : public WriteGate {
+ public:
+  Status run_write(const std::function<Status()>& write) override { return write(); }
+};
+
 // In /var/tmp, because /tmp may be a tmpfs without O_DIRECT.
 class TemporaryDirectory {
  public:

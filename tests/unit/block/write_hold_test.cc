@@ -6,16 +6,12 @@
 #include <thread>
 
 #include "net/event_loop.h"
+#include "test_support.h"
 
 namespace tandemfs {
 namespace {
 
 using namespace std::chrono_literals;
-
-class OpenGate final : public WriteGate {
- public:
-  Status run_write(const std::function<Status()>& write) override { return write(); }
-};
 
 class WriteHoldTest : public testing::Test {
  protected:
