@@ -8,6 +8,8 @@ namespace tandemfs {
 namespace {
 
 constexpr uint32_t kAclVersion = POSIX_ACL_XATTR_VERSION;
+// The kernel reads an ACL into one page, of 4 KiB on some nodes.
+constexpr size_t kMaxEntryCount = (4096 - sizeof(kAclVersion)) / sizeof(AclEntry);
 constexpr unsigned kNamedTags = ACL_USER | ACL_GROUP;
 constexpr unsigned kRequiredTags = ACL_USER_OBJ | ACL_GROUP_OBJ | ACL_OTHER;
 
@@ -18,6 +20,16 @@ std::array<uint16_t, 3> get_mode_tags(const Acl& acl) {
 }
 
 }  // namespace
+
+Status check_acl_limits(const Acl& acl) {
+  const auto has_invalid_id = [](const AclEntry& entry) {
+    return (entry.tag & kNamedTags) != 0 && entry.id == UINT32_MAX;
+  };
+  if (std::ranges::any_of(acl, has_invalid_id)) {
+    return make_error(EINVAL);
+  }
+  return acl.size() <= kMaxEntryCount ? Status() : make_error(E2BIG);
+}
 
 // Each tag is one bit, and the tags' numeric order is the required order of the entries.
 std::optional<Acl> decode_acl(std::string_view value) {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/result.h"
 
 namespace tandemfs {
 
@@ -24,6 +25,11 @@ struct AclEntry {
 
 // Empty, or sorted by tag with one entry each for the owner, the group and others.
 using Acl = std::vector<AclEntry>;
+
+// Fails, with the error of setxattr, if a kernel would not accept `acl` from a node. Every
+// permission check of its inode would then fail. decode_acl accepts such an ACL, since a volume may
+// have one.
+Status check_acl_limits(const Acl& acl);
 
 // Returns nullopt unless `value` is a well-formed ACL.
 std::optional<Acl> decode_acl(std::string_view value);

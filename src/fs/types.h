@@ -58,6 +58,8 @@ struct Credentials {
   uint32_t thread_id = 0;  // 0 if unknown.
   // A file that this call creates is open for writes that need not be synchronous.
   bool permits_write_buffer = false;
+  // False for an ioctl that changes or reads files: the kernel has applied no rule to it.
+  bool has_kernel_check = true;
   bool is_renaming = false;  // A hint that a rename onto the looked-up name follows.
   // Whether user 0 has a CAP_ value in the node's user namespace, or nullopt if that is unknown.
   // Another user namespace counts if it maps `owner`. Null: it has all.

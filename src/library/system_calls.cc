@@ -3,18 +3,24 @@
 #include <fcntl.h>
 #include <sys/random.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/xattr.h>
 
+#include <algorithm>
 #include <cinttypes>
 #include <cstdio>
+#include <optional>
 
 #include "base/file_descriptor.h"
+#include "fuse/protocol/rename_ioctl_protocol.h"
 
 namespace tandemfs::library {
 namespace {
 
 // A value of Operation::error within run_by_system_calls.
 constexpr int kNeedsDirectorySync = -3;
+// Linux shortens a read of about twice this size.
+constexpr size_t kMaxSingleReadBytes = size_t{1} << 30;
 
 int write_all(const FileDescriptor& file, const char* data, size_t size) {
   while (size > 0) {
@@ -83,30 +89,63 @@ int put_file(int directory, const Operation& put) {
   return error;
 }
 
-int get_file(int directory, Operation& get) {
-  const FileDescriptor file(static_cast<int>(TEMP_FAILURE_RETRY(
-      openat(directory, get.name, O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY))));
-  struct stat status{};
-  if (!file || fstat(file.get(), &status) != 0) {
-    return errno;
-  }
-  if (!S_ISREG(status.st_mode)) {
-    return S_ISDIR(status.st_mode) ? EISDIR : EINVAL;
-  }
-  get.file_size = status.st_size;
-  if (get.file_size > get.size) {
-    return ERANGE;
-  }
-  for (size_t offset = 0; offset < get.file_size;) {
-    const ssize_t byte_count = TEMP_FAILURE_RETRY(
-        read(file.get(), static_cast<char*>(get.buffer) + offset, get.file_size - offset));
+// Returns the result of read. One that passes the end of the buffer shows that the file is larger.
+ssize_t read_part(const FileDescriptor& file, const Operation& get, size_t offset) {
+  char excess_byte = 0;
+  const iovec segments[] = {{static_cast<char*>(get.buffer) + offset, get.size - offset},
+                            {&excess_byte, 1}};
+  return TEMP_FAILURE_RETRY(
+      preadv(file.get(), segments, std::size(segments), static_cast<off_t>(offset)));
+}
+
+// The size comes from the same read as the data, unless that ends before the size in `status`.
+// Returns nullopt if further reads may then have joined the parts of two contents.
+std::optional<int> try_read_content(const FileDescriptor& file, const struct stat& status,
+                                    Operation& get) {
+  const auto expected_size = static_cast<size_t>(status.st_size);
+  size_t part_count = 0;
+  ssize_t byte_count = 0;
+  get.file_size = 0;
+  do {
+    byte_count = read_part(file, get, get.file_size);
     if (byte_count < 0) {
       return errno;
     }
-    offset += byte_count;
-    get.file_size = byte_count == 0 ? offset : get.file_size;
+    part_count += byte_count > 0 ? 1 : 0;
+    get.file_size += byte_count;
+  } while (byte_count > 0 && get.file_size < expected_size);
+  if (get.file_size <= get.size && (part_count <= 1 || expected_size > kMaxSingleReadBytes)) {
+    return 0;
   }
-  return 0;
+  struct stat new_status{};
+  if (fstat(file.get(), &new_status) != 0) {
+    return errno;
+  }
+  if (get.file_size > get.size) {
+    get.file_size = std::max<size_t>(get.file_size, new_status.st_size);
+    return ERANGE;
+  }
+  const bool is_unchanged = new_status.st_ctim.tv_sec == status.st_ctim.tv_sec &&
+                            new_status.st_ctim.tv_nsec == status.st_ctim.tv_nsec;
+  return is_unchanged ? std::optional(0) : std::nullopt;
+}
+
+int get_file(int directory, Operation& get) {
+  const FileDescriptor file(static_cast<int>(TEMP_FAILURE_RETRY(
+      openat(directory, get.name, O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY))));
+  std::optional<int> error;
+  while (!error) {
+    struct stat status{};
+    if (!file || fstat(file.get(), &status) != 0) {
+      return errno;
+    }
+    if (!S_ISREG(status.st_mode)) {
+      return S_ISDIR(status.st_mode) ? EISDIR : EINVAL;
+    }
+    get.file_size = status.st_size;
+    error = get.file_size > get.size ? ERANGE : try_read_content(file, status, get);
+  }
+  return *error;
 }
 
 // fsync needs a readable descriptor, which the writers of a drop directory cannot get.
@@ -119,8 +158,7 @@ int sync_directory(int directory) {
   if (readable && fsync(readable.get()) == 0) {
     return 0;
   }
-  // Only these three errors say that the change may have taken effect.
-  return errno == ENOTCONN || errno == ECONNABORTED ? errno : EIO;
+  return is_outcome_unknown(errno) ? errno : EIO;  // The change has taken effect.
 }
 
 }  // namespace

@@ -109,8 +109,9 @@ std::optional<int> try_rename_by_ioctl(int source_directory, const char* source_
   if (result == kRenamed) {
     return 0;
   }
-  // The kernel would report no other error first. After EIO the rename may have taken effect.
-  const bool is_final = result < 0 && (errno == ENOENT || errno == EEXIST || errno == EIO);
+  // The kernel would report no other error before ENOENT or EEXIST.
+  const bool is_final =
+      result < 0 && (errno == ENOENT || errno == EEXIST || is_outcome_unknown(errno));
   return is_final ? std::optional(errno) : std::nullopt;
 }
 

@@ -16,7 +16,7 @@ set_source_files_properties(
   PROPERTIES COMPILE_DEFINITIONS
              TANDEMFS_COMPATIBILITY_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/compatibility")
 set_source_files_properties(
-  concurrent_rename_test.cc rename_ioctl_test.cc
+  concurrent_rename_test.cc library_differential_test.cc rename_ioctl_test.cc
   PROPERTIES COMPILE_DEFINITIONS TANDEMFS_PRELOAD_LIBRARY="$<TARGET_FILE:tandemfs-preload>")
 set_source_files_properties(
   backup_test.cc

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "cluster/local_cluster.h"
+#include "library/tandemfs.h"
 
 namespace tandemfs {
 namespace {
@@ -18,6 +19,7 @@ class BufferedWriteTest : public ClusterTest {
     start_cluster({.node_count = 2,
                    .lock_server_count = 1,
                    .volume_size = volume_size,
+                   .serves_rename_ioctl = true,
                    .buffers_writes = true});
   }
   uint64_t count_buffered_writes() { return query_counter("node-0", "fs.buffered_writes"); }
@@ -84,6 +86,14 @@ TEST_F(BufferedWriteTest, NoWriteIsBufferedAfterACallThatNeedsDurability) {
       [](auto&, auto& path) { return try_rename(path, path.string() + ".new"); },
       [](auto&, auto& path) { return link(path.c_str(), (path.string() + ".new").c_str()); },
       [](auto&, auto& path) { return access(path.c_str(), F_OK); },
+      [](auto& file, auto&) { return lockf(file.get(), F_TEST, 0); },
+      [](auto&, auto& path) {
+        const FileDescriptor directory = open_file(path.parent_path(), O_PATH);
+        return get_errno(tandemfs_put(directory.get(), path.filename().c_str(), "", 0, 0600,
+                                      TANDEMFS_NOREPLACE)) == EEXIST
+                   ? 0
+                   : -1;
+      },
       [](auto& file, auto&) {
         const iovec part{const_cast<char*>("s"), 1};
         return pwritev2(file.get(), &part, 1, -1, RWF_DSYNC) == 1 ? 0 : -1;
@@ -131,6 +141,21 @@ TEST_F(BufferedWriteTest, AnotherNodeCannotPublishTheFileOfAFencedNode) {
     const bool is_lost = expect_lost_or_whole_file(name, file);
     EXPECT_EQ(open_error, is_lost ? EIO : 0);
     return is_lost;
+  }));
+}
+
+TEST_F(BufferedWriteTest, CloseReportsTheLossOfAnEmptyFile) {
+  start_buffering_cluster();
+  EXPECT_TRUE(wait_until([&] {
+    const std::string name = make_name();
+    const FileDescriptor file = open_file(get_mount(0) / name, kCreateFlags);
+    pause_process("node-0");
+    const int open_error = try_open(get_mount(1) / name, O_RDONLY);
+    signal_process("node-0", SIGCONT);
+    // The lookup waits for the end of the buffer.
+    EXPECT_EQ(try_open(get_mount(0) / name, O_RDONLY), open_error);
+    EXPECT_EQ(get_errno(close(dup(file.get()))), open_error);
+    return open_error == EIO;
   }));
 }
 

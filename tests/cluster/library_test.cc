@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/xattr.h>
 
@@ -408,6 +409,78 @@ TEST_F(LibraryTest, ForgedRequestPassesNoPermissionCheck) {
     munmap(page, kBlockBytes);
   });
   EXPECT_EQ(describe_tree(remote), expected_tree);
+}
+
+// The node cannot read the groups of an io_uring worker, which it recognizes by this name.
+TEST_F(LibraryTest, CallerWithUnknownGroupsGetsOnlyItsOwn) {
+  fs::permissions(local, fs::perms::all);
+  const std::string body = "program";
+  run_as_user(kUser, [&] {
+    ASSERT_EQ(prctl(PR_SET_NAME, "iou-worker"), 0);
+    for (const mode_t mode : {0755, 02755}) {
+      for (const gid_t gid : {gid_t{0}, kUser.supplementary_groups[0]}) {
+        const std::string name = fmt::format("{:o}-{}", mode, gid);
+        const tandemfs_attributes attributes{.uid = kUser.uid, .gid = gid};
+        tandemfs_operation put = make_put(name, body);
+        put.mode = mode;
+        put.attributes = &attributes;
+        EXPECT_THAT(run_batch(open_channel(local), {&put, 1}), ElementsAre(gid == 0 ? EPERM : 0));
+      }
+    }
+  });
+  EXPECT_THAT(list_names(remote), ElementsAre("2755-6002", "755-6002"));
+  EXPECT_EQ(get_status(remote / "2755-6002").st_mode, S_IFREG | 02755);
+}
+
+TEST_F(LibraryTest, PutStoresOnlyAnAclThatTheKernelAccepts) {
+  const auto put_with_acl = [&](const std::string& name, size_t user_count, uint32_t uid) {
+    Acl acl = {{ACL_USER_OBJ, 6}, {ACL_GROUP_OBJ, 4}, {ACL_MASK, 4}, {ACL_OTHER, 4}};
+    acl.insert(acl.begin() + 1, user_count, {ACL_USER, 4, uid});
+    const std::string value = encode_acl(acl);
+    const tandemfs_xattr xattr{"system.posix_acl_access", value.data(), value.size()};
+    const tandemfs_attributes attributes{kUser.uid, kUser.gid, {}, {}, &xattr, 1};
+    tandemfs_operation put = make_put(name, name);
+    put.attributes = &attributes;
+    return run_batch(open_channel(local), {&put, 1})[0];
+  };
+  EXPECT_EQ(put_with_acl("largest", 507, 77), 0);
+  EXPECT_EQ(put_with_acl("oversized", 508, 77), E2BIG);
+  EXPECT_EQ(put_with_acl("invalid", 1, UINT32_MAX), EINVAL);
+  EXPECT_THAT(list_names(remote), ElementsAre("largest"));
+  EXPECT_EQ(read_file(remote / "largest"), "largest");
+}
+
+// Each content repeats its own size. Without its capabilities, user 0 gets the system calls.
+TEST_F(LibraryTest, GetReturnsTheWholeOfOneWrite) {
+  const auto encode_content = [](size_t size) {
+    return std::string(size * 100, static_cast<char>(size));
+  };
+  write_file(remote / "record", encode_content(1));
+  std::atomic<bool> is_finished = false;
+  const auto check_gets = [&] {
+    const Channel channel = open_channel(local);
+    const std::string name = "record";
+    for (std::string buffer(10'000, '?'); !is_finished;) {
+      tandemfs_operation get = make_get(name, buffer);
+      ASSERT_THAT(run_batch(channel, {&get, 1}), ElementsAre(0));
+      ASSERT_EQ(get.file_size, static_cast<size_t>(buffer[0]) * 100);
+      ASSERT_EQ(buffer.substr(0, get.file_size), encode_content(buffer[0]));
+    }
+  };
+  run_in_parallel(3, [&](size_t index) {
+    if (index != 0) {
+      return index == 1 ? check_gets() : run_without_capabilities(check_gets);
+    }
+    BOOST_SCOPE_EXIT_ALL(&) { is_finished = true; };
+    for (int round = 0; round < 10; ++round) {
+      write_file(remote / "next", encode_content(1));
+      const FileDescriptor file = open_file(remote / "next", O_WRONLY);
+      ASSERT_EQ(try_rename(remote / "next", remote / "record"), 0);
+      for (size_t size = 2; size <= 100; ++size) {
+        write_range(file, 0, encode_content(size));
+      }
+    }
+  });
 }
 
 TEST_F(LibraryTest, RootNeedsItsCapabilities) {

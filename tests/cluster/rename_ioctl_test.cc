@@ -1,9 +1,12 @@
 // The preload library must give the results of the system call, and a forged ioctl no more.
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/inotify.h>
 #include <sys/mount.h>
+#include <sys/prctl.h>
 #include <sys/xattr.h>
 
 #include <boost/scope_exit.hpp>
@@ -365,6 +368,25 @@ TEST_F(PreloadedProgramTest, RunningProgramIsNotWritableAfterARename) {
   const Subprocess program({get_mount(0) / "cat"});
   ASSERT_EQ(try_preloaded_rename(get_mount(0) / "cat", get_mount(0) / "renamed"), 0);
   EXPECT_EQ(try_open(get_mount(0) / "renamed", O_WRONLY), ETXTBSY);
+}
+
+// A seccomp filter gives the ioctl each error, as the kernel does when a node stops during it.
+TEST_F(RenameIoctlTest, RenameWithAnUnknownOutcomeIsNotRepeated) {
+  for (const int error : {EIO, ENOTCONN, ECONNABORTED, ENOTTY}) {
+    write_file(local / "source", "");
+    run_in_parallel(1, [&](size_t) {
+      sock_filter instructions[] = {
+          BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 0, 1),
+          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | static_cast<uint32_t>(error)),
+          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+      const sock_fprog program{std::size(instructions), instructions};
+      ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+      EXPECT_EQ(try_preloaded_rename(local / "source", local / "target"),
+                error == ENOTTY ? 0 : error);
+    });
+    EXPECT_EQ(fs::remove(remote / "target"), error == ENOTTY) << error;
+  }
 }
 
 TEST(PreloadLibraryTest, InvalidPointerGivesEfault) {

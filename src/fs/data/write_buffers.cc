@@ -178,8 +178,13 @@ Task<> WriteBuffers::run_buffer(std::shared_ptr<Buffer> buffer) {
   }
   buffer->is_finishing = true;
   buffer->result = status;
-  // Without data, the create may have been lost or never answered, so that no release follows.
-  if (status || buffer->size == 0 || buffer->is_released) {
+  // A failure stays until the release, for the creator's close. No release follows a create that
+  // was lost or never answered, which has left neither data nor a reference.
+  const bool may_be_open =
+      buffer->size != 0 || sessions_.get_node()
+                               .references.find_referenced_inode(get_inode_resource(buffer->inode))
+                               .has_value();
+  if (status || !may_be_open || buffer->is_released) {
     buffers_.erase(buffer->inode);
   }
 }

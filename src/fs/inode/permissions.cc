@@ -67,7 +67,7 @@ Status check_permission(const Credentials& caller, const Inode& inode, int mask)
 }
 
 bool is_group_member(const Credentials& caller, uint32_t gid) {
-  return find_membership(caller, gid).value_or(true);
+  return find_membership(caller, gid).value_or(caller.has_kernel_check);
 }
 
 bool is_owner_or_root(const Credentials& caller, const InodeFields& inode) {

@@ -13,7 +13,7 @@ namespace tandemfs {
 std::optional<bool> find_root_capability(const Credentials& caller, int capability,
                                          std::optional<InodeOwner> owner = std::nullopt);
 
-// Unknown groups count as membership: the kernel has applied the rules that call this.
+// Unknown groups count as membership only if the kernel has applied the rule that calls this.
 bool is_group_member(const Credentials& caller, uint32_t gid);
 bool is_owner_or_root(const Credentials& caller, const InodeFields& inode);
 

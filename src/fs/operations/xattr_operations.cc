@@ -79,6 +79,7 @@ Result<XattrChange> plan_acl_change(const Credentials& caller, const Inode& inod
   if (!is_owner_or_root(caller, inode)) {
     return make_error(EPERM);
   }
+  TRY(check_acl_limits(*acl));
   XattrChange change{std::string(name)};
   if (name == kAccessAclName ? is_extended_acl(*acl) : !acl->empty()) {
     change.value = value;

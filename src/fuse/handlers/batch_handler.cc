@@ -113,6 +113,12 @@ class Batch : boost::noncopyable {
            (name != "security.capability" && caller_.has_assumed_capabilities({CAP_SYS_ADMIN}));
   }
 
+  // Whether a set-ID bit stays depends on groups and capabilities that the node may not know, and
+  // an unknown one would clear the bit without an error.
+  bool may_set_mode(uint32_t mode) const {
+    return (mode & (S_ISUID | S_ISGID)) == 0 || caller_.get_credentials().uid == 0;
+  }
+
   void admit_operations(uint64_t max_file_bytes) {
     const bool is_permitted =
         caller_.has_assumed_capabilities({CAP_FOWNER, CAP_FSETID}) &&
@@ -125,7 +131,8 @@ class Batch : boost::noncopyable {
       if (!item.is_get()) {
         item.record = context_.connection.add_request_part(request_.get_header(), index);
       }
-      if (!is_permitted || (!item.is_get() && item.record == nullptr) ||
+      if (!is_permitted || !may_set_mode(operation.mode) ||
+          (!item.is_get() && item.record == nullptr) ||
           (operation.kind == BatchOperationKind::kPut && operation.size > max_file_bytes) ||
           (operation.attributes &&
            !std::ranges::all_of(operation.attributes->xattrs, [this](const auto& xattr) {
@@ -247,9 +254,23 @@ class Batch : boost::noncopyable {
     }
   }
 
+  // Item::file_size is that of the lookup. The read that reaches it must also find the end of the
+  // file, or the content could be a prefix of one write.
+  Task<Result<Bytes>> read_part(Item& item, uint64_t offset) const {
+    const uint64_t remaining_bytes = item.file_size - offset;
+    const uint64_t length = remaining_bytes <= kPartBytes ? remaining_bytes + 1 : kPartBytes;
+    Bytes part = CO_TRY(co_await context_.file_system.read(*item.inode, offset, length));
+    if (part.size() > remaining_bytes) {
+      CO_TRY(decline_operation());
+    }
+    if (part.size() < length) {
+      item.file_size = offset + part.size();
+    }
+    co_return part;
+  }
+
   Task<Status> read_content(Item& item, MemoryTransfer& transfer) const {
-    transfer.data = CO_TRY(co_await context_.file_system.read(*item.inode, 0, item.file_size));
-    item.file_size = transfer.data.size();
+    transfer.data = CO_TRY(co_await read_part(item, 0));
     co_return {};
   }
 
@@ -266,11 +287,9 @@ class Batch : boost::noncopyable {
 
   Task<Status> get_in_parts(Item& item) const {
     for (uint64_t offset = 0; offset < item.file_size;) {
-      Bytes part = CO_TRY(co_await context_.file_system.read(
-          *item.inode, offset, std::min(kPartBytes, item.file_size - offset)));
+      Bytes part = CO_TRY(co_await read_part(item, offset));
       const uint64_t address = item.operation->address + offset;
       offset += part.size();
-      item.file_size = part.empty() ? offset : item.file_size;
       CO_TRY(
           co_await transfer_part({.is_write = true, .address = address, .data = std::move(part)}));
     }
@@ -280,7 +299,7 @@ class Batch : boost::noncopyable {
   Task<Status> put_in_parts(const Item& item) const {
     const BatchOperation& operation = *item.operation;
     Bytes part;
-    const FileSystem::PartReader read_part = [&](uint64_t offset) -> Task<Result<ByteSpan>> {
+    const FileSystem::PartReader read_body_part = [&](uint64_t offset) -> Task<Result<ByteSpan>> {
       part.resize(std::min(kPartBytes, operation.size - offset));
       part = CO_TRY(
           co_await transfer_part({.address = operation.address + offset, .data = std::move(part)}));
@@ -288,7 +307,7 @@ class Batch : boost::noncopyable {
     };
     const Credentials caller = make_credentials(item);
     const PutRequest put = make_put_request(operation);
-    CO_TRY(co_await context_.file_system.put_in_parts(caller, put, operation.size, read_part));
+    CO_TRY(co_await context_.file_system.put_in_parts(caller, put, operation.size, read_body_part));
     co_return {};
   }
 

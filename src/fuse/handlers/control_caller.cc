@@ -9,6 +9,7 @@ namespace tandemfs {
 
 ControlCaller::ControlCaller(MountContext& context, const Request& request)
     : context_(context), credentials_(tandemfs::get_credentials(request, /*checked_inodes=*/{})) {
+  credentials_.has_kernel_check = false;
   // A mount point keeps its dentry, and so its node.
   credentials_.may_be_mount_point = [this](InodeId inode) {
     return !context_.nodes.find_nodes_of_inode(inode).empty() && may_see_other_mounts();

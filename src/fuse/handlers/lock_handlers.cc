@@ -78,6 +78,7 @@ Task<Status> test_lock(MountContext& context, Request& request) {
         {lock_request.inode, FileLockKind::kByteRange, lock_request.lock.owner});
     co_return request.reply_with_struct(fuse_file_lock{lock_request.handle, kMaxOffset, F_WRLCK});
   }
+  CO_TRY(co_await context.file_system.get_write_buffers().finish_file(lock_request.inode));
   const std::optional<FileLock> conflict = CO_TRY(co_await locks.find_conflict(lock_request));
   if (!conflict) {
     co_return request.reply_with_struct(fuse_file_lock{.type = F_UNLCK});

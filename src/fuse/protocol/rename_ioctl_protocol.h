@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <cerrno>
 #include <climits>
 #include <cstdint>
 #include <string_view>
@@ -27,6 +28,11 @@ inline constexpr auto kControlPathBytes = [] {
 inline constexpr std::string_view kControlPath{kControlPathBytes.data(), kControlPathBytes.size()};
 // Exceeds NAME_MAX, so it is the name of no real file, and other filesystems refuse it.
 inline constexpr std::string_view kControlDirectoryName = kControlPath.substr(0, NAME_MAX + 1);
+
+// Whether a change that has failed with `error` may have taken effect. No client repeats it.
+constexpr bool is_outcome_unknown(int error) {
+  return error == EIO || error == ENOTCONN || error == ECONNABORTED;
+}
 
 // Sent to the control file of the source's directory.
 struct RenameIoctl {
