@@ -19,6 +19,7 @@ The kernel does not document that GETATTR. Each node process checks it on a priv
 | A fence or a crash, and the record took effect | GETATTR is answered as usual |
 | The record was lost | GETATTR runs the create again. The kernel's node gets the new inode, whose number the reply carries |
 | That repetition fails, for example because another node has taken the name | GETATTR gives the error, and `open` returns it |
+| The record was lost, and another request comes first, from auditing or a fanotify listener | It finds an empty file, or gets ESTALE. Only that GETATTR decides ([bug 659](bugs/659-lost-create-with-auditing.md)) |
 | The caller is killed before its GETATTR is read | RELEASE follows. A lost create is not repeated, so no file appears after its creator has exited |
 
 The CREATE's restart record outlives its reply. The next process keeps it only if the handle is open and the creator's GETATTR is unanswered.

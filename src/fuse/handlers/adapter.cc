@@ -104,7 +104,7 @@ HandlerResult FuseAdapter::start_handler(Request& request) {
   if (control_channel.answer_control_request(request)) {
     return Status();
   }
-  if (pending_creates.contains_node(request.get_node_id())) {
+  if (pending_creates.must_wait(request)) {
     return run_after_create(*this, request);
   }
   switch (request.get_opcode()) {

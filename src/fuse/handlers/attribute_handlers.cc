@@ -109,10 +109,8 @@ Task<Status> GetattrHandler::get_file_attributes(Request& request, NodeId node, 
       is_end_of_open ? Confirmation::kInherited : Confirmation::kRequired);
   // ESTALE would make `open` create its file a second time.
   if (is_end_of_open && !result && result.error().code == ESTALE) {
-    const NodeRecord* const record = context_.connection.find_node(node);
-    const fuse_in_header& caller = request.get_header();
     result =
-        Attributes{.id = record->inode, .mode = record->mode, .uid = caller.uid, .gid = caller.gid};
+        make_missing_file_attributes(*context_.connection.find_node(node), request.get_header());
   }
   Attributes attributes = CO_TRY(std::move(result));
   // stat needs the true link count, which the kernel must not cache (get_kernel_link_count). lseek

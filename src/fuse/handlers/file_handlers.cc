@@ -4,6 +4,7 @@
 
 #include <boost/scope_exit.hpp>
 
+#include "base/check.h"
 #include "fs/coherence/file_locks.h"
 #include "fs/data/write_buffers.h"
 #include "fuse/coherence/direct_write.h"
@@ -200,11 +201,31 @@ void restore_open_file(MountContext& context, const HandleRecord& file) {
   }
 }
 
-void replace_created_inode(MountContext& context, const HandleRecord& file, InodeId inode) {
-  record_release(context, file.node, file.handle);
-  context.nodes.replace_inode(file.node, inode);
-  context.nodes.get_node(file.node).kernel_size = {0, 0};
-  record_open(context, file.node, file.open_flags, file.handle).record_opening_size(file.handle, 0);
+void replace_created_inode(MountContext& context, NodeId node, InodeId inode) {
+  std::vector<HandleRecord*> files = context.connection.get_handles().list_records();
+  std::erase_if(files, [&](const HandleRecord* file) { return file->node != node; });
+  for (const HandleRecord* const file : files) {
+    record_release(context, node, file->handle);
+  }
+  // The last release has destroyed the state that refers to the previous inode.
+  CHECK(context.nodes.get_node(node).open_count == 0);
+  context.nodes.replace_inode(node, inode);
+  context.nodes.get_node(node).kernel_size = {0, 0};
+  for (const HandleRecord* const file : files) {
+    record_open(context, node, file->open_flags, file->handle).record_opening_size(file->handle, 0);
+  }
+}
+
+void reply_with_empty_file(MountContext& context, Request& request) {
+  const fuse_open_out file = make_direct_io_file(context);
+  if (request.try_reply(get_struct_bytes(file))) {
+    record_open(context, request.get_node_id(),
+                static_cast<int>(request.get_argument<fuse_open_in>().flags), file.fh);
+  }
+}
+
+Attributes make_missing_file_attributes(const NodeRecord& node, const fuse_in_header& creator) {
+  return {.id = node.inode, .mode = node.mode, .uid = creator.uid, .gid = creator.gid};
 }
 
 bool reply_with_created_file(MountContext& context, Request& request, const fuse_entry_out& entry,

@@ -17,8 +17,12 @@ OpenFile make_open_file(const MountContext& context, const Request& request, uin
 
 // For a file that the node's previous process has opened.
 void restore_open_file(MountContext& context, const HandleRecord& file);
-// Gives the node of `file`, which has no other handle, the new and empty `inode`.
-void replace_created_inode(MountContext& context, const HandleRecord& file, InodeId inode);
+// Gives `node` and its open files the new and empty `inode`. No request may be using the node.
+void replace_created_inode(MountContext& context, NodeId node, InodeId inode);
+// Answers OPEN without reading the inode.
+void reply_with_empty_file(MountContext& context, Request& request);
+// For a file that the volume lacks, although the kernel has got it in a reply to `creator`.
+Attributes make_missing_file_attributes(const NodeRecord& node, const fuse_in_header& creator);
 
 // The body of the reply to CREATE.
 struct CreateReply {

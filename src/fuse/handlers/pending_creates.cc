@@ -4,6 +4,7 @@
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/entry_replies.h"
 #include "fuse/handlers/file_handlers.h"
+#include "fuse/protocol/conversions.h"
 
 namespace tandemfs {
 namespace {
@@ -55,14 +56,21 @@ void PendingCreates::restore_create(RequestRecord& record) {
   context_.connection.erase_request(record);
 }
 
+bool PendingCreates::is_other_release(const Request& request) const {
+  return request.get_opcode() == FUSE_RELEASE &&
+         request.get_argument<fuse_release_in>().fh !=
+             creates_.at(request.get_node_id()).record->reply_handle;
+}
+
 Task<bool> PendingCreates::wait_for_create(Request& request) {
   const NodeId node = request.get_node_id();
   for (auto found = creates_.find(node); found != creates_.end(); found = creates_.find(node)) {
     Create& create = found->second;
-    if (create.is_lost && request.get_opcode() == FUSE_RELEASE) {
+    if (!create.is_lost) {
+      co_await state_changed_.wait();
+    } else if (request.get_opcode() == FUSE_RELEASE) {
       end_create(node);
-    } else if (create.is_lost &&
-               std::cmp_equal(request.get_thread_id(), create.record->header.pid)) {
+    } else if (context_.connection.is_end_of_open(request.get_header())) {
       create.is_lost = false;
       const Status status = co_await repeat_create(request, *create.record);
       if (!status) {
@@ -71,10 +79,36 @@ Task<bool> PendingCreates::wait_for_create(Request& request) {
       end_create(node);
       co_return status.has_value();
     } else {
-      co_await state_changed_.wait();
+      if (const Status status = serve_lost_file(request, *create.record); !status) {
+        request.reply_with_error(status.error().code);
+      }
+      co_return false;
     }
   }
   co_return true;
+}
+
+// Does not suspend, so no such request is in progress when the node gets its new inode.
+Status PendingCreates::serve_lost_file(Request& request, const RequestRecord& record) {
+  const NodeId node = record.reply_node;
+  switch (request.get_opcode()) {
+    case FUSE_OPEN:
+      reply_with_empty_file(context_, request);
+      return {};
+    case FUSE_GETATTR: {
+      // The kernel then passes the attributes to `stat`, and does not store them.
+      context_.kernel_sizes.get_channel().invalidate_attributes(node);
+      const Attributes attributes =
+          make_missing_file_attributes(*context_.connection.find_node(node), record.header);
+      return request.reply_with_struct(
+          fuse_attr_out{.attr = convert_to_fuse_attributes(attributes)});
+    }
+    case FUSE_READ:
+    case FUSE_FLUSH:
+      return request.reply();
+    default:
+      return make_error(ESTALE);
+  }
 }
 
 // `request` is from the same call, whose path keeps the parent's node.
@@ -98,11 +132,8 @@ Task<Status> PendingCreates::repeat_create(Request& request, RequestRecord& reco
 // Takes over one reference to `inode`. No lookup has returned the node, because its file never was
 // durable. The kernel takes the new number from the next reply with attributes.
 void PendingCreates::replace_inode(const RequestRecord& record, InodeId inode) {
-  const HandleRecord file{record.reply_node, record.reply_handle,
-                          static_cast<int>(get_create_arguments(record).flags)};
-  const InodeId lost_inode = context_.get_inode(file.node);
-  context_.file_system.drop_references(lost_inode, 1);
-  replace_created_inode(context_, file, inode);
+  context_.file_system.drop_references(context_.get_inode(record.reply_node), 1);
+  replace_created_inode(context_, record.reply_node, inode);
 }
 
 void PendingCreates::end_create(NodeId node) {

@@ -9,6 +9,10 @@
 // If a fence or a crash loses the record, that GETATTR runs the create again. The node then gets
 // the new inode, or `open` gets the error. A caller that has been killed sends RELEASE instead, and
 // nothing is created. The restart record of the CREATE lasts until one of these has happened.
+//
+// No other request may decide a lost create, because its error does not reach `open`: auditing
+// ignores that of its GETXATTR. Nor may it wait for the decision, because `open` waits for a
+// fanotify listener's requests. All of them find an empty file that cannot be changed.
 
 #include <fcntl.h>
 
@@ -38,7 +42,11 @@ class PendingCreates {
   void restore_create(RequestRecord& record);
 
   bool contains_node(NodeId node) const { return !creates_.empty() && creates_.contains(node); }
-  // Returns false if it has answered `request`, and otherwise once the create has ended.
+  bool must_wait(const Request& request) const {
+    return contains_node(request.get_node_id()) && !is_other_release(request);
+  }
+  // Requires must_wait. Returns false if it has answered `request`, and otherwise once the create
+  // has ended.
   Task<bool> wait_for_create(Request& request);
 
  private:
@@ -47,6 +55,10 @@ class PendingCreates {
     bool is_lost = false;  // Its record has had no effect, and no repetition is in progress.
   };
 
+  // Whether `request` releases another handle than that of the CREATE. It must not wait, because
+  // replace_created_inode requires that each handle without a restart record has been released.
+  bool is_other_release(const Request& request) const;
+  Status serve_lost_file(Request& request, const RequestRecord& record);
   Task<Status> repeat_create(Request& request, RequestRecord& record);
   void replace_inode(const RequestRecord& record, InodeId inode);
   void end_create(NodeId node);
