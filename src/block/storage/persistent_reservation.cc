@@ -17,14 +17,52 @@ constexpr uint32_t kReservationType = PR_WRITE_EXCLUSIVE_REG_ONLY;
 // A pending SCSI unit attention fails one command, and a path can have several.
 constexpr int kMaxAttemptCount = 8;
 
-// The kernel passes the reservation of a partition or a logical volume to the whole disk, whose
-// other parts may belong to other hosts.
-bool is_whole_disk(uint64_t device_number) {
-  const std::filesystem::path directory =
-      fmt::format("/sys/dev/block/{}:{}", major(device_number), minor(device_number));
+// Opens the disk itself, or the usable paths of a multipath device. Device-mapper sends a preempt
+// without its abort, and unregisters all paths if one is down, so no command may pass through it.
+// A partition or a logical volume is refused: its reservation would be that of the whole disk,
+// whose other parts may belong to other hosts.
+Result<std::vector<FileDescriptor>> open_paths(const File& image) {
+  const std::filesystem::path directory = fmt::format(
+      "/sys/dev/block/{}:{}", major(image.get_device_number()), minor(image.get_device_number()));
   std::error_code error;
-  return exists(directory / "device", error) ||
-         read_text_file(directory / "dm/uuid").value_or("").starts_with("mpath-");
+  std::vector<std::filesystem::path> paths;
+  if (exists(directory / "device", error)) {
+    paths.push_back(image.get_path());
+  } else if (read_text_file(directory / "dm/uuid").value_or("").starts_with("mpath-")) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory / "slaves", error)) {
+      if (exists(entry.path() / "device", error)) {
+        paths.push_back("/dev" / entry.path().filename());
+      }
+    }
+  }
+  Status status = make_error(EOPNOTSUPP, "it is not a whole SCSI, NVMe or multipath disk");
+  std::vector<FileDescriptor> descriptors;
+  for (const std::filesystem::path& path : paths) {
+    if (FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC)); descriptor) {
+      descriptors.push_back(std::move(descriptor));
+    } else {
+      status = make_system_error(errno, "cannot open " + path.string());
+    }
+  }
+  if (descriptors.empty()) {
+    return tl::unexpected(status.error());
+  }
+  return descriptors;
+}
+
+// A positive result is the device's status, whose encoding depends on the driver and the kernel.
+template <typename Argument>
+Status run_ioctl(const FileDescriptor& path, std::string_view name, uint32_t request,
+                 Argument argument) {
+  int result = 1;
+  for (int attempt = 0; attempt < kMaxAttemptCount && result > 0; ++attempt) {
+    result = ioctl(path.get(), request, &argument);
+  }
+  if (result < 0) {
+    return make_system_error(errno, std::string(name));
+  }
+  return result == 0 ? Status()
+                     : make_error(EIO, fmt::format("{} gave the status {:#x}", name, result));
 }
 
 // This host's registration with one device.
@@ -32,23 +70,13 @@ class Registrant {
  public:
   // Does not register this host.
   static Result<Registrant> open_device(File& image, const OwnerRecord& local) {
-    if (image.get_kind() != FileKind::kRawDevice || !is_whole_disk(image.get_device_number())) {
-      return make_error(EOPNOTSUPP, "it is not a whole SCSI, NVMe or multipath disk");
-    }
-    FileDescriptor descriptor(open(image.get_path().c_str(), O_RDWR | O_CLOEXEC));
-    if (!descriptor) {
-      return make_system_error(errno, "cannot open " + image.get_path().string());
-    }
-    return Registrant(image, std::move(descriptor), compute_reservation_key(local));
+    return Registrant(image, TRY(open_paths(image)), compute_reservation_key(local));
   }
 
   static Result<Registrant> create(File& image, const OwnerRecord& local) {
     Registrant registrant = TRY(open_device(image, local));
     registrant.was_holder_ = registrant.reserve().has_value();
-    // If one path is down, device-mapper unregisters all, which would end the reservation.
-    if (!registrant.was_holder_) {
-      TRY(registrant.set_key(registrant.key_));
-    }
+    TRY(registrant.set_key(registrant.key_));  // A holder can have a new path.
     return registrant;
   }
 
@@ -56,13 +84,13 @@ class Registrant {
 
   // Fails if another path or host holds the reservation.
   Status reserve() const {
-    return run_ioctl("IOC_PR_RESERVE", IOC_PR_RESERVE,
-                     pr_reservation{.key = key_, .type = kReservationType, .flags = 0});
+    return run_on_any_path("IOC_PR_RESERVE", IOC_PR_RESERVE,
+                           pr_reservation{.key = key_, .type = kReservationType, .flags = 0});
   }
 
   // Replaces the registrations with `holder_key` on all other paths, and aborts their commands.
   Status preempt(uint64_t holder_key) const {
-    TRY(run_ioctl(
+    TRY(run_on_any_path(
         "IOC_PR_PREEMPT_ABORT", IOC_PR_PREEMPT_ABORT,
         pr_preempt{.old_key = key_, .new_key = holder_key, .type = kReservationType, .flags = 0}));
     if (holder_key == key_) {  // The other paths of this host were among them.
@@ -87,32 +115,39 @@ class Registrant {
   }
 
  private:
-  Registrant(File& image, FileDescriptor descriptor, uint64_t key)
-      : image_(&image), descriptor_(std::move(descriptor)), key_(key) {}
+  Registrant(File& image, std::vector<FileDescriptor> paths, uint64_t key)
+      : image_(&image), paths_(std::move(paths)), key_(key) {}
 
+  // Succeeds if one path does. multipathd registers a path that returns.
   Status set_key(uint64_t key) const {
     pr_registration registration{};
     registration.new_key = key;
     registration.flags = PR_FL_IGNORE_KEY;
-    return run_ioctl("IOC_PR_REGISTER", IOC_PR_REGISTER, registration);
+    Status status = make_error(ENODEV);
+    for (const FileDescriptor& path : paths_) {
+      Status path_status = run_ioctl(path, "IOC_PR_REGISTER", IOC_PR_REGISTER, registration);
+      if (!status) {
+        status = std::move(path_status);
+      }
+    }
+    return status;
   }
 
-  // A positive result is the device's status, whose encoding depends on the driver and the kernel.
+  // Stops at the first path that succeeds.
   template <typename Argument>
-  Status run_ioctl(std::string_view name, uint32_t request, Argument argument) const {
-    int result = 1;
-    for (int attempt = 0; attempt < kMaxAttemptCount && result > 0; ++attempt) {
-      result = ioctl(descriptor_.get(), request, &argument);
+  Status run_on_any_path(std::string_view name, uint32_t request, Argument argument) const {
+    Status status;
+    for (const FileDescriptor& path : paths_) {
+      status = run_ioctl(path, name, request, argument);
+      if (status) {
+        break;
+      }
     }
-    if (result < 0) {
-      return make_system_error(errno, std::string(name));
-    }
-    return result == 0 ? Status()
-                       : make_error(EIO, fmt::format("{} gave the status {:#x}", name, result));
+    return status;
   }
 
   File* image_;
-  FileDescriptor descriptor_;
+  std::vector<FileDescriptor> paths_;  // Not empty.
   uint64_t key_;
   bool was_holder_ = false;
 };
@@ -145,12 +180,14 @@ Result<bool> acquire_reservation(File& image, const OwnerRecord& local) {
 Status preempt_reservation(File& image, const OwnerRecord& local) {
   const Registrant registrant = TRY(Registrant::create(image, local));
   return registrant.store_key_or_unregister([&]() -> Status {
-    if (registrant.was_holder()) {  // An interrupted takeover has preempted it.
+    const uint64_t holder_key = TRY(registrant.read_holder_key());
+    const bool is_own_key = holder_key == compute_reservation_key(local);
+    // An interrupted takeover has preempted it. Only the stored key shows that its abort has ended.
+    if (registrant.was_holder() && is_own_key) {
       return {};
     }
     // Preempting one's own key succeeds even if no reservation exists.
-    const uint64_t holder_key = TRY(registrant.read_holder_key());
-    if (holder_key == 0 || holder_key == compute_reservation_key(local)) {
+    if (holder_key == 0 || is_own_key) {
       return make_error(ENOENT, "its owner has not reserved it");
     }
     return registrant.preempt(holder_key);
