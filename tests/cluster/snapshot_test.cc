@@ -30,12 +30,14 @@ touch "$0/ready"
 cat >/dev/null
 )";
 
-// Its first argument is the storage's directory. The file `delay` prolongs a capture.
+// Its first argument is the storage's directory. The file `delay` prolongs a capture, during which
+// the file `suspended` exists.
 constexpr const char* kSnapshotProgram = R"(#!/bin/sh
 set -e
 cd "$1/xfs"
 case $2 in
-  capture) mkdir "capture.$3"; cp --reflink volume.img* "capture.$3"; if [ -e delay ]; then sleep 60; fi ;;
+  capture) mkdir "capture.$3"; cp --reflink volume.img* "capture.$3"
+    if [ -e delay ]; then touch suspended; sleep 3; rm suspended; fi ;;
   attach) ln -s "$PWD/capture.$3/volume.img" "$4" ;;
   delete) rm -rf "capture.$3" ;;
 esac
@@ -144,6 +146,12 @@ class SnapshotTest : public ClusterTest {
     run_checked_command({"umount", view});
   }
 
+  size_t count_captures() const {
+    return std::ranges::count_if(list_names(storage / "xfs"), [](const std::string& name) {
+      return name.starts_with("capture.");
+    });
+  }
+
   bool wait_for_deletion(const std::string& name) const {
     return wait_until(
         [&] { return run_command(make_snapshot_command({"delete", name})).exit_code == 0; });
@@ -211,7 +219,37 @@ TEST_F(SnapshotTest, ProgramCapturesAttachesAndDeletes) {
   run_snapshot({"create", "daily"});
   check_snapshot("daily", counts);
   EXPECT_TRUE(wait_for_deletion("daily"));
-  EXPECT_FALSE(exists(storage / "xfs/capture.daily"));
+  EXPECT_EQ(count_captures(), 0);
+}
+
+TEST_F(SnapshotTest, TwoHostsWithOneSnapshotNameKeepEachOthersCaptures) {
+  use_snapshot_program();
+  const std::vector<size_t> counts(kNodeCount);
+  run_snapshot({"create", "daily"});
+  const CommandLine other_host = {"daily", "--state-directory", storage / "other-host"};
+  const auto run_on_other_host = [&](const char* action) {
+    CommandLine arguments = other_host;
+    arguments.insert(arguments.begin(), action);
+    return run_command(make_snapshot_command(arguments)).exit_code;
+  };
+  write_file(storage / "xfs/delay", "");
+  EXPECT_EQ(run_on_other_host("create"), 1);
+  ASSERT_EQ(count_captures(), 1);
+  remove(storage / "xfs/delay");
+  EXPECT_EQ(run_on_other_host("create"), 0);
+  EXPECT_EQ(run_on_other_host("delete"), 0);
+  ASSERT_EQ(count_captures(), 1);
+  check_snapshot("daily", counts);
+}
+
+TEST_F(SnapshotTest, CaptureOfAnEarlierReleaseIsDeletedByItsSnapshotName) {
+  use_snapshot_program();
+  run_snapshot({"create", "daily"});
+  const Path image = list_snapshots().at("daily");
+  rename(read_symlink(image).parent_path(), storage / "xfs/capture.daily");
+  ASSERT_TRUE(remove(image.parent_path() / ".capture-name"));
+  run_snapshot({"delete", "daily"});
+  EXPECT_EQ(count_captures(), 0);
 }
 
 // The owner record of the capture names another device than the one that holds the capture.
@@ -243,7 +281,8 @@ TEST_F(SnapshotTest, SlowCapturesAreAbandonedAndFenceNobody) {
   const OrderedLoad load(get_directory() / "mnt");
   for (int attempt = 0; attempt < 3; ++attempt) {
     expect_refusal({"create", "slow"}, "took longer than the 1s");
-    EXPECT_FALSE(exists(storage / "xfs/capture.slow"));
+    EXPECT_EQ(count_captures(), 0);
+    EXPECT_FALSE(exists(storage / "xfs/suspended"));
   }
   load.wait_for_progress();
   EXPECT_THAT(query_status().at("recoveries"), IsEmpty());

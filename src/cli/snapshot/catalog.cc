@@ -7,8 +7,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <random>
 #include <thread>
 
+#include "base/text_file.h"
 #include "block/block_client.h"
 #include "block/image_file.h"
 #include "block/storage/owner_record.h"
@@ -21,6 +23,7 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr std::string_view kIncompletePrefix = ".incomplete.";
+constexpr std::string_view kCaptureNameFile = ".capture-name";
 constexpr size_t kMaxNameLength = 64;
 constexpr std::chrono::seconds kServerTimeout(5);
 constexpr const char* kDefaultStateDirectory = "/var/lib/tandemfs-block-server";
@@ -40,16 +43,42 @@ Status validate_name(const std::string& name) {
   return {};
 }
 
+// Another host's catalog can have the same snapshot name on the same storage.
+std::string generate_capture_name(const std::string& name) {
+  std::random_device entropy;
+  return fmt::format("{}-{:016x}", name, std::uniform_int_distribution<uint64_t>()(entropy));
+}
+
+Result<std::string> read_capture_name(const Path& snapshot_directory) {
+  const Path path = snapshot_directory / kCaptureNameFile;
+  // A capture of an earlier release has the name of its snapshot.
+  return exists(path) ? read_text_file(path) : snapshot_directory.filename().string();
+}
+
+Task<> store_status(Task<Status> task, std::optional<Status>& status, Event& has_ended) {
+  status = co_await task;
+  has_ended.set();
+}
+
 // Returns the boot id of the block server.
 Task<Result<uint64_t>> capture_with_held_writes(EventLoop& loop, const ClusterConfig& cluster,
-                                                Task<Status> capture) {
+                                                Task<Status> capture, bool may_cancel) {
   const Duration timeout = std::min<Duration>(kMaxWriteHold, cluster.lease / 2);
   const auto client = CO_TRY(
       co_await BlockClient::connect_to_owner(loop, cluster.list_block_servers(), kServerTimeout));
   CO_TRY(co_await client->hold_writes(timeout));
-  const std::optional<Status> status = co_await run_with_timeout(std::move(capture), timeout);
-  const bool was_held = CO_TRY(co_await client->release_writes());
-  if (!status || !was_held) {
+  std::optional<Status> status;
+  Event has_ended;
+  TaskScope scope;
+  scope.spawn(store_status(std::move(capture), status, has_ended));
+  const bool is_in_time = co_await has_ended.wait(get_time() + timeout);
+  if (may_cancel) {
+    scope.close();
+  }
+  const Result<bool> release_result = co_await client->release_writes();
+  co_await scope.join();
+  const bool was_held = CO_TRY(Result<bool>(release_result));
+  if (!is_in_time || !was_held || !status) {
     co_return make_error(ETIMEDOUT, fmt::format("the capture took longer than the {} for which "
                                                 "writes can be held; no snapshot was made",
                                                 format_duration(timeout)));
@@ -137,12 +166,14 @@ Result<Snapshot> SnapshotCatalog::create_snapshot(const std::string& name) const
   if (find_snapshot(name)) {
     return make_error(EEXIST, fmt::format("the snapshot {} exists", name));
   }
-  const Path path = get_incomplete_path(name);
+  const std::string capture_name = generate_capture_name(name);
+  const Path path = get_incomplete_path(capture_name);
   create_directory(path);
+  TRY(write_text_file(path / kCaptureNameFile, capture_name, 0600, IfExists::kFail));
   TRY(sync_parent_directory(path));
   const Path snapshot_image = path / settings_.image.filename();
-  if (const Status status = capture_volume(name, snapshot_image); !status) {
-    std::ignore = delete_incomplete_snapshot(name);  // The next change repeats it.
+  if (const Status status = capture_volume(capture_name, snapshot_image); !status) {
+    std::ignore = delete_incomplete_snapshot(capture_name);  // The next change repeats it.
     return tl::unexpected(status.error());
   }
   TRY(sync_parent_directory(snapshot_image));
@@ -158,9 +189,10 @@ Status SnapshotCatalog::delete_snapshot(const std::string& name) const {
   if (!wait_until_unused(snapshot.image)) {
     return make_error(EBUSY, fmt::format("the snapshot {} is mounted or being checked", name));
   }
-  rename(directory_ / name, get_incomplete_path(name));
+  const std::string capture_name = TRY(read_capture_name(directory_ / name));
+  rename(directory_ / name, get_incomplete_path(capture_name));
   TRY(sync_parent_directory(directory_ / name));
-  return delete_incomplete_snapshot(name);
+  return delete_incomplete_snapshot(capture_name);
 }
 
 Result<FileDescriptor> SnapshotCatalog::begin_change() const {
@@ -186,7 +218,8 @@ Status SnapshotCatalog::capture_volume(const std::string& name, const Path& snap
   {
     EventLoop loop(TRY(load_cluster_key(settings_)));
     boot_id = TRY(loop.run(capture_with_held_writes(
-        loop, settings_.cluster, storage_->capture_image(loop, name, snapshot_image))));
+        loop, settings_.cluster, storage_->capture_image(loop, name, snapshot_image),
+        storage_->may_cancel_capture())));
   }
   TRY(storage_->attach_capture(name, snapshot_image));
   return verify_capture(snapshot_image, boot_id);

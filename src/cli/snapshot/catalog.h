@@ -1,8 +1,9 @@
 #pragma once
 
 // The snapshots of one image. Each is a directory that is named after it. One rename makes a
-// snapshot appear or vanish: before and after, its directory has the prefix ".incomplete.", and the
-// next change of the catalog deletes such a directory with its capture.
+// snapshot appear or vanish: before and after, its directory has the prefix ".incomplete." and the
+// name of its capture, and the next change of the catalog deletes such a directory with its
+// capture. Each capture has a unique name, so a catalog deletes only what it has created.
 
 #include "cli/settings.h"
 #include "cli/snapshot/storage.h"

@@ -63,6 +63,8 @@ class ReflinkStorage final : public SnapshotStorage {
     return run_power_fence_command(loop, command, snapshot_image.parent_path(), kCommandTimeout);
   }
 
+  bool may_cancel_capture() const override { return true; }
+
   Status attach_capture(const std::string& /*name*/, const Path& snapshot_image) const override {
     for (const Path& path : list_image_files(snapshot_image)) {
       TRY(TRY(open_file(path, FileAccess::kReadOnly))->sync());
@@ -102,6 +104,9 @@ class CommandStorage final : public SnapshotStorage {
                              Path /*snapshot_image*/) const override {
     return start_action(loop, {"capture", name});
   }
+
+  // A program such as lvcreate suspends the storage, and only it resumes that.
+  bool may_cancel_capture() const override { return false; }
 
   Status attach_capture(const std::string& name, const Path& snapshot_image) const override {
     EventLoop loop(generate_cluster_key());

@@ -22,6 +22,8 @@ class SnapshotStorage {
   // Runs while the writes are held. Cancellation kills its processes.
   virtual Task<Status> capture_image(EventLoop& loop, std::string name,
                                      std::filesystem::path snapshot_image) const = 0;
+  // Whether a late capture is killed. Otherwise it must run to its end.
+  virtual bool may_cancel_capture() const = 0;
   // Makes a capture durable and readable.
   virtual Status attach_capture(const std::string& name,
                                 const std::filesystem::path& snapshot_image) const = 0;
