@@ -90,6 +90,33 @@ class MovedDirectoryTest : public ClusterTest {
   std::vector<Path> other_mounts;
 };
 
+TEST_F(MovedDirectoryTest, RemovedDirectoryKeepsItsParentIfACachedSuccessorIsRenamed) {
+  const FileDescriptor removed = open_file(local / "old/d/inner", O_PATH);
+  create_directories(remote / "next");
+  ASSERT_EQ(try_rename(remote / "next", remote / "old/d/inner"), 0);
+  cache_directory(local / "old/d/inner");
+  ASSERT_EQ(try_rename(local / "old/d/inner", local / "new/inner"), 0);
+  EXPECT_EQ(get_inode_number(removed, ".."), get_status(remote / "old/d").st_ino);
+}
+
+TEST_F(MovedDirectoryTest, ParentFollowsAMoveBelowMoreThan4096Directories) {
+  FileDescriptor local_base = open_file(local, O_PATH);
+  FileDescriptor remote_base = open_file(remote, O_PATH);
+  for (int depth = 0; depth < 4100; ++depth) {
+    ASSERT_EQ(get_errno(mkdirat(remote_base.get(), "d", 0755)), 0);
+    remote_base = FileDescriptor(openat(remote_base.get(), "d", O_PATH | O_CLOEXEC));
+  }
+  for (const char* const path : {"a", "b", "a/moved"}) {
+    ASSERT_EQ(get_errno(mkdirat(remote_base.get(), path, 0755)), 0);
+  }
+  for (int depth = 0; depth < 4100; ++depth) {
+    local_base = FileDescriptor(openat(local_base.get(), "d", O_PATH | O_CLOEXEC));
+  }
+  const FileDescriptor moved(openat(local_base.get(), "a/moved", O_PATH | O_CLOEXEC));
+  ASSERT_EQ(get_errno(renameat(remote_base.get(), "a/moved", remote_base.get(), "b/moved")), 0);
+  EXPECT_EQ(get_inode_number(moved, ".."), get_inode_number(remote_base, "b"));
+}
+
 TEST_F(MovedDirectoryTest, WorkingDirectoryFollowsItsMove) {
   write_file(local / "old/f", "");
   run_in_directory(local / "old/d", [&] {

@@ -13,12 +13,18 @@ using std::filesystem::create_directories;
 class RacedRemovalTest : public ClusterTest {
  protected:
   // Renames `base`/a/source onto `base`/b/target on node 0. After each of the call's two lookups of
-  // the target, another node exchanges that with an empty directory. Returns the call's errno.
-  int rename_onto_exchanged_directory(const Path& base) {
+  // the target, another node exchanges that with an empty directory. Calls `after_restart` before
+  // the second exchange.
+  void rename_onto_exchanged_directory(const Path& base,
+                                       const std::function<void()>& after_restart) {
     const Path local = get_mount(0) / base;
     const Path observer = get_mount(3) / base;
     for (const char* const path : {"a/source", "b/target", "c/1", "c/2"}) {
       create_directories(observer / path);
+    }
+    std::vector<FileDescriptor> directories;
+    for (const char* const path : {"a/source", "b/target", "c/1", "c/2"}) {
+      directories.push_back(open_file(local / path, O_PATH));
     }
     std::vector<std::future<int>> exchangers;
     const auto exchange_target = [&](size_t node) {
@@ -45,34 +51,38 @@ class RacedRemovalTest : public ClusterTest {
     rename.wait_for(200ms);
     auto opened = std::async(std::launch::async, open_file, local / "b/target", O_DIRECTORY, 0);
     opened.wait_for(200ms);
+    after_restart();
     exchange_target(2);
     lock.reset();
-    const int error = rename.get();
+    EXPECT_EQ(rename.get(), 0);
     for (std::future<int>& exchanger : exchangers) {
       EXPECT_EQ(exchanger.get(), 0);
     }
     EXPECT_EQ(get_errno(mkdirat(opened.get().get(), "child", 0755)), 0);
-    return error;
+    EXPECT_THAT(list_names(local / "a"), testing::IsEmpty());
+    // The rename has removed exactly one directory, and the others are usable.
+    const auto is_usable = [](const FileDescriptor& directory) {
+      return mkdirat(directory.get(), "other", 0755) == 0;
+    };
+    EXPECT_EQ(std::ranges::count_if(directories, is_usable), 3);
   }
 };
 
-// The first exchange uses the call's only restart. Success after the second would make the kernel
-// treat the moved directory as removed.
-TEST_F(RacedRemovalTest, SecondMoveOfTheTargetGivesEbusyAndChangesNothing) {
+// The first exchange uses the call's only restart. The kernel must not treat the directory that the
+// second one moves as removed.
+TEST_F(RacedRemovalTest, RenameSucceedsAfterASecondMoveOfItsTarget) {
   start_cluster({.node_count = 4, .lock_server_count = 1});
   // In a round in which the restarted call is too early or too late, it meets only one exchange.
-  for (int round = 0; round < 20 && !HasFailure(); ++round) {
-    const Path base = std::to_string(round);
-    if (const int error = rename_onto_exchanged_directory(base); error != 0) {
-      ASSERT_EQ(error, EBUSY);
-      const Path local = get_mount(0) / base;
-      EXPECT_THAT(list_names(local / "a"), testing::ElementsAre("source"));
-      EXPECT_THAT(list_names(local / "c"), testing::ElementsAre("1", "2"));
-      EXPECT_EQ(try_rename(local / "a/source", local / "b/target"), 0);
-      return;
-    }
+  for (int round = 0; round < 8 && !HasFailure(); ++round) {
+    rename_onto_exchanged_directory(std::to_string(round), [] {});
   }
-  ADD_FAILURE() << "no rename has given EBUSY";
+}
+
+TEST_F(RacedRemovalTest, RenameSucceedsAfterACrashAndASecondMoveOfItsTarget) {
+  start_cluster({.node_count = 4, .lock_server_count = 1});
+  for (int round = 0; round < 5 && !HasFailure(); ++round) {
+    rename_onto_exchanged_directory(std::to_string(round), [&] { crash_node_process("node-0"); });
+  }
 }
 
 }  // namespace

@@ -24,8 +24,7 @@ inline std::vector<std::string> change_random_directories(const Path& base, uint
   const auto check_result = [&](std::string_view call, const Path& path, int error) {
     const std::string description =
         fmt::format("thread {}: {} of {}", gettid(), call, path.string());
-    EXPECT_THAT(error, testing::AnyOf(0, ENOENT, EEXIST, ENOTEMPTY, EINVAL, EBUSY, ESTALE))
-        << description;
+    EXPECT_THAT(error, testing::AnyOf(0, ENOENT, EEXIST, ENOTEMPTY, EINVAL, ESTALE)) << description;
     if (error == ESTALE) {
       stale_calls.push_back(description);
     }

@@ -190,8 +190,11 @@ Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& c
   }
   auto locked_source = TRY(load_source_early(*source_entry, to, request.mode));
   const OverwrittenName overwritten_name{to.inode.id, target_name};
+  // A coalesced rename never sees the target, and so could not compare it.
   transaction.coalescable_name =
-      locked_source && locked_source->link_count == 1 ? &overwritten_name : nullptr;
+      locked_source && locked_source->link_count == 1 && !request.expected_target
+          ? &overwritten_name
+          : nullptr;
   auto found_target = to.find_entry(target_name, LockMode::kExclusive);
   transaction.coalescable_name = nullptr;
   if (!found_target && found_target.error().code == kCoalesced) {

@@ -25,7 +25,12 @@ MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
       entry_cache(file_system.get_move_watcher(), nodes, mount_root, move_follower),
       rename_guard(file_system, nodes, entry_cache),
       write_limiter(file_system) {
-  nodes.on_node_named = std::bind_front(&ConnectionState::record_name, &connection);
+  DentryLog* const dentry_log = &connection.get_dentry_log();
+  nodes.on_node_changed = std::bind_front(&ConnectionState::record_node, &connection);
+  nodes.on_directory_moved = std::bind_front(&DentryLog::record_former_name, dentry_log);
+  dentry_mover.on_move_pending = std::bind_front(&DentryLog::record_pending_move, dentry_log);
+  dentry_mover.on_move_finished = std::bind_front(&DentryLog::erase_pending_move, dentry_log);
+  connection.get_calls().find_state = std::bind_front(&RenameGuard::find_call_state, &rename_guard);
   if (connection.copy_init_request().empty()) {
     nodes.get_node(kRootNodeId).permissions.mark_new();
   }
@@ -62,7 +67,7 @@ void MountContext::record_end_of_walk(const Request& request) {
 void MountContext::record_attribute_request(const Request& request) {
   entry_cache.record_request(request.get_thread_id());
   if (get_inode(request).is_directory) {
-    rename_guard.record_permission_check(request.get_thread_id());
+    rename_guard.record_permission_check(request.get_thread_id(), request.get_node_id());
   } else {
     record_end_of_walk(request);
   }

@@ -47,7 +47,6 @@ Task<Status> LookupHandler::serve_lookup(Request& request) {
   const pid_t thread_id = request.get_thread_id();
   const EntryName entry{request.get_node_id(), request.get_name()};
   context_.confirmation_selector.record_lookup(thread_id, entry.parent);
-  moved_directories_.erase_deferred_error(thread_id);
   Credentials caller = get_credentials(request);
   const auto start_time = NodeTable::Clock::now();
   const Status status = co_await look_up_entry(request, caller, entry, start_time);
@@ -138,6 +137,14 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
   }
   CO_TRY(co_await context_.rename_guard.check_lookup(thread_id, attributes.id));
   if (attributes.id.is_directory) {
+    if (co_await moved_directories_.needs_private_node(thread_id, entry)) {
+      moved_directories_.record_lookup_result(thread_id, entry, {}, start_time);
+      const fuse_entry_out reply = add_entry(context_, entry, attributes, NodeTable::Reuse::kNone);
+      context_.nodes.remove_name(reply.nodeid);
+      reply_with_entry(context_, request, reply);
+      context_.rename_guard.record_reply(thread_id, reply.nodeid, attributes);
+      co_return {};
+    }
     if (const NodeId id =
             co_await moved_directories_.find_moved_primary_node(thread_id, entry, attributes.id);
         id != 0) {

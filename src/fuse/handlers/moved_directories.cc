@@ -13,6 +13,8 @@ namespace {
 
 // Replies that keep following each other are revalidations, which move no dentry.
 constexpr int kMaxReplyWaitCount = 3;
+// The path of a deeper entry is longer than PATH_MAX.
+constexpr size_t kMaxPathDepth = PATH_MAX;
 
 Counter deferred_error_count("fuse.deferred_lookup_errors");
 
@@ -21,7 +23,7 @@ std::filesystem::path find_entry_path(const NodeTable& nodes, EntryName entry) {
   std::filesystem::path path = entry.name;
   for (size_t depth = 0; entry.parent != kRootNodeId; ++depth) {
     const KernelNode* const parent = nodes.find_node(entry.parent);
-    if (parent == nullptr || depth == NodeTable::kMaxDepth) {
+    if (parent == nullptr || depth == kMaxPathDepth) {
       return "/";
     }
     entry = parent->get_entry_name();
@@ -72,12 +74,12 @@ Task<Status> MovedDirectories::wait_for_current_parent(pid_t thread_id, NodeId i
 }
 
 ReadyOrTask<Status> MovedDirectories::check_directory_node(pid_t thread_id, NodeId node) {
-  if (const auto found = deferred_errors_.find(thread_id); found != deferred_errors_.end()) {
-    const DeferredError error = found->second;
-    deferred_errors_.erase(found);
-    if (error.directory == node) {
-      return raise_deferred_error(error);
-    }
+  if (!context_.dentry_mover.is_helper(thread_id)) {
+    context_.nodes.end_dentry_move(node, thread_id);
+  }
+  if (const DeferredError error = context_.rename_guard.take_deferred_error(thread_id);
+      error.directory == node) {
+    return raise_deferred_error(error);
   }
   return Status();
 }
@@ -211,7 +213,7 @@ Task<bool> MovedDirectories::reply_and_defer_error(Request& request, EntryName e
     co_return false;
   }
   deferred_error_count.add();
-  deferred_errors_[thread_id] = error;
+  context_.rename_guard.defer_error(thread_id, error);
   reply_with_known_node(context_, request, id, *attributes);
   co_return true;
 }
@@ -230,6 +232,21 @@ Task<NodeId> MovedDirectories::find_moved_primary_node(pid_t thread_id, EntryNam
   const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
   co_await context_.dentry_mover.wait_for_result(directory);
   co_return stack && stack->is_revalidating() ? find_node() : 0;
+}
+
+ReadyOrTask<bool> MovedDirectories::needs_private_node(pid_t thread_id, EntryName entry) {
+  if (!context_.rename_guard.is_restarted(thread_id)) {
+    return false;
+  }
+  return confirm_private_node(thread_id, entry);
+}
+
+// Another node than the dentry's would detach the mounts on and below it.
+Task<bool> MovedDirectories::confirm_private_node(pid_t thread_id, EntryName entry) {
+  const bool is_removal = co_await context_.rename_guard.is_lookup_for_removal(thread_id);
+  const std::string name(entry.name);
+  co_return is_removal && !has_mount_below(context_, thread_id, entry) &&
+      !may_have_mount_point(thread_id, {&name, 1});
 }
 
 void MovedDirectories::record_lookup_result(pid_t thread_id, EntryName entry, InodeId inode,

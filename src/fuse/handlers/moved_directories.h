@@ -3,7 +3,6 @@
 // The steps of LOOKUP and GETATTR for directories that another mount has moved.
 
 #include "fuse/handlers/context.h"
-#include "fuse/process/thread_map.h"
 
 namespace tandemfs {
 
@@ -14,7 +13,6 @@ class MovedDirectories {
  public:
   explicit MovedDirectories(MountContext& context) : context_(context) {}
 
-  void erase_deferred_error(pid_t thread_id) { deferred_errors_.erase(thread_id); }
   Task<Status> look_up_for_mover(Request& request, EntryName entry);
   // For a lookup that has found no entry. Replies and returns true if ENOENT can be left to the
   // thread's next request (deferred_lookup_error.h).
@@ -29,6 +27,10 @@ class MovedDirectories {
   // For a lookup that has found `directory`. Returns its primary node if that has another name by
   // now and the lookup is a revalidation, in which any other node could unhash it. Else returns 0.
   Task<NodeId> find_moved_primary_node(pid_t thread_id, EntryName entry, InodeId directory);
+  // For a lookup that has found a directory. The kernel treats the looked-up node as removed after
+  // RMDIR or a RENAME onto it, even if the directory has moved away by then. A call that cannot be
+  // restarted again therefore gets a node without a name, which no other lookup returns.
+  ReadyOrTask<bool> needs_private_node(pid_t thread_id, EntryName entry);
   // Precedes the reply to a lookup that arrived at `start_time`. `inode` is empty for an error.
   void record_lookup_result(pid_t thread_id, EntryName entry, InodeId inode,
                             NodeTable::Clock::time_point start_time);
@@ -38,16 +40,13 @@ class MovedDirectories {
   Task<Status> wait_for_current_parent(pid_t thread_id, NodeId id);
 
  private:
-  struct DeferredError {
-    NodeId directory = 0;
-    int code = 0;
-  };
+  using DeferredError = CallState::DeferredError;
 
+  Task<bool> confirm_private_node(pid_t thread_id, EntryName entry);
   Task<Status> raise_deferred_error(DeferredError error);
   Task<bool> reply_and_defer_error(Request& request, EntryName entry, DeferredError error);
 
   MountContext& context_;
-  ThreadMap<DeferredError> deferred_errors_;  // Of each thread's next GETATTR.
 };
 
 }  // namespace tandemfs

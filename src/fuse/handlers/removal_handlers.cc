@@ -22,15 +22,39 @@ Result<RenameMode> convert_to_rename_mode(unsigned flags) {
 }
 
 // Appends to `output` the directories at `entry` other than `looked_up_node`. Their dentries were
-// unhashed, and stay where they are. Unless `is_certain`, `looked_up_node` is a guess.
-void exclude_other_directories(const NodeTable& nodes, EntryName entry, NodeId looked_up_node,
-                               bool is_certain, std::vector<NodeId>& output) {
+// unhashed, and stay where they are.
+void exclude_other_directories(NodeTable& nodes, EntryName entry, NodeId looked_up_node,
+                               std::vector<NodeId>& output) {
+  for (const NodeId id : nodes.find_nodes_of_entry(entry)) {
+    if (nodes.get_node(id).inode.is_directory && id != looked_up_node) {
+      nodes.supersede_node(id);
+      output.push_back(id);
+    }
+  }
+}
+
+// For an entry that the kernel has found without a lookup. Returns the directory that the latest
+// lookup has found, or 0. The kernel has unhashed the dentries of all earlier ones.
+NodeId find_cached_directory(const NodeTable& nodes, EntryName entry) {
   for (const NodeId id : nodes.find_nodes_of_entry(entry)) {
     if (const KernelNode& node = nodes.get_node(id);
-        node.inode.is_directory && id != looked_up_node) {
-      node.is_superseded = node.is_retired = true;
-      node.dentry_parent = is_certain ? node.dentry_parent : 0;
-      output.push_back(id);
+        node.inode.is_directory && !node.is_superseded) {
+      return id;
+    }
+  }
+  return 0;
+}
+
+// Precedes the reply to an UNLINK or RENAME that has removed `entry`. The kernel decrements the
+// link count of the node that it has looked up, which is unknown if `looked_up_node` is 0.
+Task<> protect_link_counts(MountContext& context, pid_t thread_id, EntryName entry,
+                           NodeId looked_up_node) {
+  const NodeIds ids =
+      looked_up_node != 0 ? NodeIds{looked_up_node} : context.nodes.find_nodes_of_entry(entry);
+  for (const NodeId id : ids) {
+    if (const KernelNode* node = context.nodes.find_node(id);
+        node != nullptr && !node->inode.is_directory && !context.nodes.is_shared(id)) {
+      co_await context.kernel_sizes.get_permissions().prepare_removal_reply(thread_id, id);
     }
   }
 }
@@ -46,6 +70,7 @@ Task<bool> is_linked_directory(FileSystem& file_system, const KernelNode* node) 
 // After a successful RMDIR or RENAME, the kernel treats the directory `removed_node` that it looked
 // up as removed, whichever inode had the name. If that directory has moved, this function therefore
 // changes nothing, and fails with ESTALE if `may_restart` is set, and otherwise with EBUSY.
+// That does not concern a node without a name (MovedDirectories::needs_private_node).
 // `change` takes the inode that must have the name.
 template <typename Change>
 std::invoke_result_t<Change&, InodeId> remove_looked_up_name(FileSystem& file_system,
@@ -53,7 +78,7 @@ std::invoke_result_t<Change&, InodeId> remove_looked_up_name(FileSystem& file_sy
                                                              NodeId removed_node, bool may_restart,
                                                              Change change) {
   if (const KernelNode* node = nodes.find_node(removed_node);
-      node != nullptr && node->inode.is_directory) {
+      node != nullptr && node->inode.is_directory && node->parent != 0) {
     auto result = co_await change(node->inode);
     if (result || result.error().code != ESTALE) {
       co_return result;
@@ -101,7 +126,7 @@ Status finish_removal(MountContext& context, Request& request, EntryName entry, 
                       Status status) {
   if (status) {
     std::vector<NodeId> excluded;
-    exclude_other_directories(context.nodes, entry, directory, /*is_certain=*/true, excluded);
+    exclude_other_directories(context.nodes, entry, directory, excluded);
     context.nodes.remove_entry(entry, excluded);
     return request.reply();
   }
@@ -115,15 +140,19 @@ Task<Status> remove_directory(MountContext& context, Request& request, EntryName
                               NodeId looked_up_node, bool may_restart) {
   const NameChange change(context.nodes, entry);
   const Credentials caller = get_credentials(request);
-  const InodeId directory = context.nodes.find_inode(entry);
   const NodeId node =
-      looked_up_node != 0 ? looked_up_node : context.nodes.find_hashed_directory(entry);
+      looked_up_node != 0 ? looked_up_node : find_cached_directory(context.nodes, entry);
+  const KernelNode* const removed = context.nodes.find_node(node);
+  const InodeId directory = removed != nullptr ? removed->inode : InodeId();
   const auto remove = [&](std::optional<InodeId> expected_inode) {
     return context.file_system.remove_directory(caller, context.get_inode(entry.parent), entry.name,
                                                 expected_inode);
   };
-  const Status status =
-      co_await remove_looked_up_name(context.file_system, context.nodes, node, may_restart, remove);
+  Status status;
+  if (!request.is_committed) {
+    status = co_await remove_looked_up_name(context.file_system, context.nodes, node, may_restart,
+                                            remove);
+  }
   if (status) {
     co_await context.move_follower.announce_move(directory);
   } else if (status.error().code == ESTALE) {
@@ -144,8 +173,14 @@ Task<Result<RenameResult>> rename_on_volume(MountContext& context, Request& requ
   if (is_move) {
     context.rename_guard.set_move_in_progress(true);
   }
-  const auto result = co_await context.file_system.rename(
-      caller, source_directory, source.name, target_directory, target.name, mode, expected_target);
+  Result<RenameResult> result;
+  if (request.is_committed) {
+    result = {context.nodes.find_inode(source), context.nodes.find_inode(target)};
+  } else {
+    result =
+        co_await context.file_system.rename(caller, source_directory, source.name, target_directory,
+                                            target.name, mode, expected_target);
+  }
   if (result) {
     co_await context.move_follower.announce_move(result->source);
     co_await context.move_follower.announce_move(result->target.value_or(InodeId()));
@@ -156,16 +191,27 @@ Task<Result<RenameResult>> rename_on_volume(MountContext& context, Request& requ
   co_return result;
 }
 
+// Directly precedes the reply to a RENAME that moves the dentry of `id`.
+void record_new_parent(MountContext& context, const Request& request, NodeId id, NodeId new_parent,
+                       NodeId old_parent) {
+  context.nodes.set_dentry_parent(id, new_parent);
+  if (const KernelNode* node = context.nodes.find_node(id);
+      node != nullptr && node->inode.is_directory && new_parent != old_parent) {
+    context.move_follower.record_local_move(id, request.get_thread_id());
+  }
+}
+
 Task<Status> rename_entry(MountContext& context, Request& request, EntryName source,
                           EntryName target, unsigned flags, RenameGuard::RenameLookups lookups,
                           bool may_restart) {
   const RenameMode mode = CO_TRY(convert_to_rename_mode(flags));
   const NameChange source_change(context.nodes, source);
   const NameChange target_change(context.nodes, target);
-  const bool is_certain = lookups.source != 0;
-  if (!is_certain) {
-    lookups = {context.nodes.find_hashed_directory(source),
-               context.nodes.find_hashed_directory(target)};
+  const bool has_lookups = lookups.source != 0;
+  if (!has_lookups) {
+    lookups = {find_cached_directory(context.nodes, source),
+               mode == RenameMode::kExchange ? find_cached_directory(context.nodes, target)
+                                             : context.nodes.find_hashed_directory(target)};
   }
   const auto rename = [&](std::optional<InodeId> expected_target) {
     return rename_on_volume(context, request, source, target, mode, expected_target);
@@ -182,24 +228,30 @@ Task<Status> rename_entry(MountContext& context, Request& request, EntryName sou
     }
     co_return tl::unexpected(result.error());
   }
-  if (mode == RenameMode::kReplace && (lookups.target != 0 || !is_certain)) {
+  if (mode == RenameMode::kReplace && (lookups.target != 0 || !has_lookups)) {
     co_await protect_link_counts(context, request.get_thread_id(), target, lookups.target);
   }
   std::vector<NodeId> excluded;
-  exclude_other_directories(context.nodes, source, lookups.source, is_certain, excluded);
-  exclude_other_directories(context.nodes, target, lookups.target, is_certain, excluded);
+  exclude_other_directories(context.nodes, source, lookups.source, excluded);
+  exclude_other_directories(context.nodes, target, lookups.target, excluded);
   const auto start_time = NodeTable::Clock::now();
   // The kernel moves the dentries that it looked up, even if the rename found other inodes. The
   // next lookup then returns another node ID, which replaces the dentry.
   if (mode == RenameMode::kExchange) {
     context.nodes.exchange_entries(source, target, excluded);
-    context.nodes.set_dentry_parent(lookups.target, source.parent);
+    record_new_parent(context, request, lookups.target, source.parent, target.parent);
   } else {
     context.nodes.move_entry(source, target, excluded);
   }
-  context.nodes.set_dentry_parent(lookups.source, target.parent);
+  record_new_parent(context, request, lookups.source, target.parent, source.parent);
   context.nodes.record_renaming_thread(request.get_thread_id(), start_time);
   co_return request.reply();
+}
+
+// A restarted call uses no cached entry. Without a `looked_up_node`, the restart that RenameGuard
+// knows of was therefore that of an earlier call.
+bool may_restart_call(const MountContext& context, pid_t thread_id, NodeId looked_up_node) {
+  return !context.rename_guard.is_restarted(thread_id) || looked_up_node == 0;
 }
 
 HandlerResult start_rename(MountContext& context, Request& request, EntryName source,
@@ -211,7 +263,7 @@ HandlerResult start_rename(MountContext& context, Request& request, EntryName so
   }
   const auto lookups = context.rename_guard.get_rename_lookups(thread_id, source, target);
   Task<Status> handler = rename_entry(context, request, source, target, flags, lookups,
-                                      !context.rename_guard.is_restarted(thread_id));
+                                      may_restart_call(context, thread_id, lookups.source));
   if (std::ranges::any_of(std::array{source, target}, [&](EntryName entry) {
         return context.nodes.find_hashed_directory(entry) != 0 &&
                has_mount_below(context, thread_id, entry);
@@ -228,25 +280,16 @@ HandlerResult start_rename(MountContext& context, Request& request, EntryName so
 
 }  // namespace
 
-Task<> protect_link_counts(MountContext& context, pid_t thread_id, EntryName entry,
-                           NodeId looked_up_node) {
-  const NodeIds ids =
-      looked_up_node != 0 ? NodeIds{looked_up_node} : context.nodes.find_nodes_of_entry(entry);
-  for (const NodeId id : ids) {
-    if (const KernelNode* node = context.nodes.find_node(id);
-        node != nullptr && !node->inode.is_directory && !context.nodes.is_shared(id)) {
-      co_await context.kernel_sizes.get_permissions().prepare_removal_reply(thread_id, id);
-    }
-  }
-}
-
 Task<Status> unlink_file(MountContext& context, Request& request) {
   const EntryName entry{request.get_node_id(), request.get_name()};
   const NodeId node = context.rename_guard.find_looked_up_node(request.get_thread_id(), entry);
   context.record_end_of_walk(request);
   const Credentials caller = get_credentials(request);
-  const Status status =
-      co_await context.file_system.unlink(caller, context.get_inode(entry.parent), entry.name);
+  Status status;
+  if (!request.is_committed) {
+    status =
+        co_await context.file_system.unlink(caller, context.get_inode(entry.parent), entry.name);
+  }
   if (status) {
     co_await protect_link_counts(context, request.get_thread_id(), entry, node);
   }
@@ -255,8 +298,8 @@ Task<Status> unlink_file(MountContext& context, Request& request) {
 
 Task<Status> serve_rmdir(MountContext& context, Request& request) {
   const EntryName entry{request.get_node_id(), request.get_name()};
-  const bool may_restart = !context.rename_guard.is_restarted(request.get_thread_id());
   const NodeId node = context.rename_guard.find_looked_up_node(request.get_thread_id(), entry);
+  const bool may_restart = may_restart_call(context, request.get_thread_id(), node);
   context.record_end_of_walk(request);
   return context.move_follower.run_local_change(
       remove_directory(context, request, entry, node, may_restart));

@@ -72,6 +72,7 @@ class Request : public ListHook,
   // Follows the reply. The caller must pass the record to ConnectionState::erase_request.
   RequestRecord& release_record() { return *std::exchange(record_, nullptr); }
 
+  bool is_committed = false;  // The node's previous process has made its change durable.
   bool is_interrupted = false;
   TaskScope* interruption = nullptr;  // If set, INTERRUPT closes this scope.
   Bytes private_copy;                 // Of a message for which the restart state has no room.

@@ -2,7 +2,6 @@
 
 #include <linux/falloc.h>
 
-#include <cstdio>
 #include <map>
 
 #include "base/counter.h"
@@ -29,42 +28,9 @@ std::string_view get_name(const RequestRecord& request, size_t offset) {
   return reinterpret_cast<const char*>(&request.body_prefix[offset]);
 }
 
-struct RenamedEntries {
-  EntryName source;
-  EntryName target;
-  bool is_exchange = false;
-};
-
-RenamedEntries parse_rename(const RequestRecord& request) {
-  const bool has_flags = request.header.opcode == FUSE_RENAME2;
-  const auto arguments = *ByteReader(request.body_prefix).read_struct<fuse_rename2_in>();
-  const size_t offset = has_flags ? sizeof(fuse_rename2_in) : sizeof(fuse_rename_in);
-  const EntryName source{request.header.nodeid, get_name(request, offset)};
-  const EntryName target{arguments.newdir, get_name(request, offset + source.name.size() + 1)};
-  return {source, target, has_flags && arguments.flags == RENAME_EXCHANGE};
-}
-
-// Returns the entry of a file whose link count the kernel decrements after a successful reply.
-std::optional<EntryName> find_removed_file(const NodeTable& nodes, const RequestRecord& request) {
-  const uint32_t opcode = request.header.opcode;
-  EntryName entry;
-  if (opcode == FUSE_UNLINK) {
-    entry = {request.header.nodeid, get_name(request, 0)};
-  } else if ((opcode == FUSE_RENAME || opcode == FUSE_RENAME2) &&
-             !parse_rename(request).is_exchange) {
-    entry = parse_rename(request).target;
-  }
-  const InodeId inode = entry.parent != 0 ? nodes.find_inode(entry) : InodeId();
-  return inode.number != 0 && !inode.is_directory ? std::optional(entry) : std::nullopt;
-}
-
-void apply_rename(NodeTable& nodes, const RequestRecord& request) {
-  const auto [source, target, is_exchange] = parse_rename(request);
-  if (is_exchange) {
-    nodes.exchange_entries(source, target);
-  } else if (nodes.has_hashed_dentry(source)) {  // Else the earlier process has moved it.
-    nodes.move_entry(source, target);
-  }
+bool is_removal(uint32_t opcode) {
+  return opcode == FUSE_UNLINK || opcode == FUSE_RMDIR || opcode == FUSE_RENAME ||
+         opcode == FUSE_RENAME2;
 }
 
 // Another node has freed the inode that `request` has created or linked. Every later request for it
@@ -153,14 +119,6 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
     }
     case FUSE_IOCTL:
       co_return encode_struct(fuse_ioctl_out{.result = kRenamed});
-    case FUSE_UNLINK:
-    case FUSE_RMDIR:
-      context.nodes.remove_entry({node, get_name(request, 0)});
-      co_return Bytes();
-    case FUSE_RENAME:
-    case FUSE_RENAME2:
-      apply_rename(context.nodes, request);
-      co_return Bytes();
     case FUSE_SETXATTR:
     case FUSE_REMOVEXATTR:
       co_return Bytes();
@@ -169,14 +127,53 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
   }
 }
 
-// The helper thread that raises a link count needs the request loop.
-Task<> finish_committed_removal(MountContext& context, int device, RequestRecord& request) {
-  if (const std::optional<EntryName> entry = find_removed_file(context.nodes, request)) {
-    co_await protect_link_counts(context, static_cast<pid_t>(request.header.pid), *entry, 0);
+// The handlers of a removal can wait for helper threads, which need the request loop.
+Task<> finish_committed_removal(MountContext& context, RequestRecord& record) {
+  const ByteSpan message = context.connection.get_message(record);
+  Request request(context.requests, {message, &record, message});
+  request.is_committed = true;
+  Status status;
+  if (request.get_opcode() == FUSE_UNLINK) {
+    status = co_await unlink_file(context, request);
+  } else if (request.get_opcode() == FUSE_RMDIR) {
+    status = co_await serve_rmdir(context, request);
+  } else {
+    status = co_await serve_rename(context, request);
   }
-  const Result<Bytes> reply = co_await finish_committed_request(context, request);
-  context.connection.write_reply(device, request.header.unique, &request, reply ? 0 : EIO);
-  context.connection.erase_request(request);
+  CHECK(status.has_value());
+}
+
+void restore_node_table(MountContext& context) {
+  std::vector<NodeRecord*> records = context.connection.get_nodes().list_records();
+  std::ranges::sort(records, {}, &NodeRecord::last_lookup_id);
+  std::vector<KernelNode> nodes;
+  nodes.reserve(records.size());
+  for (const NodeRecord* const record : records) {
+    nodes.push_back(
+        {.id = record->id, .inode = record->inode, .lookup_count = record->lookup_count});
+    record->dentry.copy_to_node(nodes.back());
+    if (record->is_shared) {
+      nodes.back().permissions.raise_link_count();
+    }
+  }
+  if (const NodeId max_id = context.connection.get_max_node_id(); max_id != 0) {
+    context.nodes.restore_nodes(nodes, max_id + 1);
+  }
+  for (const auto& [node, entry] : context.connection.get_dentry_log().list_former_names()) {
+    context.nodes.add_former_name(node, entry);
+  }
+}
+
+Task<> restore_calls(MountContext& context) {
+  for (const CallTable::Record* const call : context.connection.get_calls().list_records()) {
+    const CallState& state = call->state;
+    context.rename_guard.restore_call_state(call->thread_id, state);
+    if (state.checked_directory != 0) {
+      co_await context.walk_barrier.enter_directory(call->thread_id, state.checked_directory);
+    } else if (state.current.node != 0 && state.current.inode.is_directory) {
+      context.dentry_mover.record_entry_reply(call->thread_id, state.current.node);
+    }
+  }
 }
 
 }  // namespace
@@ -184,24 +181,8 @@ Task<> finish_committed_removal(MountContext& context, int device, RequestRecord
 Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
                                                      DirectoryHandlers& directories,
                                                      PendingCreates& creates, int device) {
-  std::vector<NodeRecord*> nodes = context.connection.get_nodes().list_records();
-  std::ranges::sort(nodes, {}, &NodeRecord::last_lookup_id);
-  std::vector<KernelNode> restored_nodes;
-  restored_nodes.reserve(nodes.size());
-  for (const NodeRecord* const node : nodes) {
-    restored_nodes.push_back({.id = node->id,
-                              .inode = node->inode,
-                              .parent = node->parent,
-                              .name = node->parent != 0 ? node->name.data() : "",
-                              .lookup_count = node->lookup_count,
-                              .dentry_parent = node->parent});
-    if (node->is_shared) {
-      restored_nodes.back().permissions.raise_link_count();
-    }
-  }
-  if (const NodeId max_id = context.connection.get_max_node_id(); max_id != 0) {
-    context.nodes.restore_nodes(restored_nodes, max_id + 1);
-  }
+  restore_node_table(context);
+  co_await restore_calls(context);
 
   answer_interrupted_batches(context.connection, device);
   std::vector<RequestRecord*> answered_creates;
@@ -224,7 +205,7 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
       continue;
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
-      if (find_removed_file(context.nodes, request)) {
+      if (is_removal(opcode)) {
         committed_removals.push_back(record);
         continue;
       }
@@ -235,15 +216,10 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
       repeated_requests.push_back({record, Bytes(message.begin(), message.end())});
       continue;
     }
+    context.rename_guard.record_other_request(static_cast<pid_t>(request.header.pid));
     // Another error than EIO would deny the effect, and ESTALE would repeat the call.
     context.connection.write_reply(device, request.header.unique, record, reply ? 0 : EIO,
                                    reply.value_or(Bytes()));
-    if (reply && (opcode == FUSE_RENAME || opcode == FUSE_RENAME2)) {
-      const NodeId target_parent =
-          ByteReader(request.body_prefix).read_struct<fuse_rename_in>()->newdir;
-      context.walk_barrier.record_resumed_rename(static_cast<pid_t>(request.header.pid),
-                                                 {request.header.nodeid, target_parent});
-    }
     context.connection.erase_request(*record);
   }
 
@@ -258,7 +234,8 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
     if (S_ISREG(record->mode)) {
       node.kernel_size = {0, INT64_MAX};
     } else if (node.inode.is_directory) {
-      context.move_follower.watch_node(node, /*is_restored=*/true);
+      context.move_follower.restore_node(node,
+                                         context.connection.get_dentry_log().get_pending_move());
       if (record->is_removed) {
         context.entry_cache.record_removed_directory(node.id);
       }
@@ -281,7 +258,7 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
     creates.restore_create(*request);
   }
   for (RequestRecord* const request : committed_removals) {
-    context.handlers.spawn(finish_committed_removal(context, device, *request));
+    context.handlers.spawn_inline(finish_committed_removal(context, *request));
   }
   co_return repeated_requests;
 }

@@ -113,21 +113,52 @@ Task<Status> DentryMover::run_move(Move move) {
     calls.new_ancestors.push_back(id);
   }
   active_ = std::move(active);
+  // The kernel can unhash both dentries if the helper is killed with this process.
+  nodes_.set_needs_rehash(move.node, true);
+  nodes_.set_needs_rehash(move.replaced_node, true);
   Status status = *co_await run_blocking_call(helper_thread_slots, Instant::max(),
                                               std::bind_front(run_helper, root_, std::move(calls)));
-  if (active_->is_already_hashed) {
+  if (node = nodes_.find_node(move.node); active_->is_already_hashed) {
     status = {};
+    if (node != nullptr && node->dentry_parent == 0) {
+      nodes_.set_dentry_parent(move.node, node->parent);
+    }
   }
+  finish_move(active_->helper->thread_id, status && active_->lookup_parent != 0
+                                              ? std::optional(new_path.back())
+                                              : std::nullopt);
+  co_return status;
+}
+
+Task<> DentryMover::resume_move(PendingLookupMove move) {
+  CHECK(!active_);
+  const KernelNode& node = nodes_.get_node(move.node);
+  active_ = {.move = {.node = move.node, .is_retired = move.is_retired},
+             .source = {.inode = node.inode},
+             .lookup_parent = move.parent,
+             .entry_at_lookup = {node.parent, node.name}};
+  co_await wait_until_thread_sleeps(move.thread_id);
+  const NodeId parent = *co_await run_blocking_call(
+      helper_thread_slots, Instant::max(), std::bind_front(find_dentry_parent, root_, move.node));
+  if (parent == 0) {
+    nodes_.set_dentry_parent(move.node, 0);
+  }
+  finish_move(move.thread_id,
+              parent == move.parent ? std::optional<std::string>(move.name.c_str()) : std::nullopt);
+}
+
+void DentryMover::finish_move(pid_t thread_id, std::optional<std::string> name) {
   // A revalidation holds no lock, so a local rename may have overtaken the helper.
-  node = nodes_.find_node(move.node);
-  if (status && active_->lookup_parent != 0 && node != nullptr &&
-      std::pair(node->parent, node->name) == active_->entry_at_lookup) {
+  if (const KernelNode* const node = nodes_.find_node(active_->move.node);
+      name && node != nullptr && std::pair(node->parent, node->name) == active_->entry_at_lookup) {
     lookup_move_count.add();
-    record_move({active_->lookup_parent, new_path.back()});
+    record_move({active_->lookup_parent, *name});
   }
+  nodes_.end_dentry_move(active_->move.node, thread_id);
+  nodes_.end_dentry_move(active_->move.replaced_node, thread_id);
+  on_move_finished();
   active_.reset();
   move_finished_.notify_all();
-  co_return status;
 }
 
 bool DentryMover::is_helper_blocked() const {
@@ -220,19 +251,32 @@ bool DentryMover::is_in_new_path(EntryName entry, InodeId inode) const {
 }
 
 void DentryMover::record_reply(EntryName entry, NodeId node) {
-  if (active_->move.method == Method::kLookUpNewName && node == active_->move.node) {
-    active_->lookup_parent = entry.parent;
-    active_->entry_at_lookup = {nodes_.get_node(node).parent, nodes_.get_node(node).name};
+  if (active_->move.method != Method::kLookUpNewName || node != active_->move.node) {
+    return;
+  }
+  const KernelNode& moved = nodes_.get_node(node);
+  active_->lookup_parent = entry.parent;
+  active_->entry_at_lookup = {moved.parent, moved.name};
+  if (const pid_t thread_id = active_->helper->thread_id; moved.dentry_parent != entry.parent) {
+    on_move_pending({node,
+                     thread_id,
+                     entry.parent,
+                     {entry.name.data(), entry.name.size()},
+                     active_->move.is_retired});
+    nodes_.begin_dentry_move(node, thread_id);
   }
 }
 
-// The kernel has held both parents' i_rwsem since the lookups, which have checked the move.
+// The kernel has held both parents' i_rwsem since the lookups, which have checked the move. The
+// table changes now, because a local rename can follow before the helper's return is noticed.
 void DentryMover::record_rename(EntryName source, EntryName target) {
   rename_move_count.add();
   if (active_->move.method == Method::kExchange) {
     nodes_.move_node(active_->move.replaced_node, source);
+    nodes_.begin_dentry_move(active_->move.replaced_node, active_->helper->thread_id);
   }
   record_move(target);
+  nodes_.begin_dentry_move(active_->move.node, active_->helper->thread_id);
 }
 
 void DentryMover::record_move(EntryName target) {

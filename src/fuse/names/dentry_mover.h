@@ -18,7 +18,7 @@
 
 #include "base/result.h"
 #include "fuse/nodes/mount_root.h"
-#include "fuse/nodes/node_table.h"
+#include "fuse/nodes/pending_lookup_move.h"
 #include "fuse/process/thread_map.h"
 #include "runtime/wait.h"
 
@@ -53,6 +53,13 @@ class DentryMover {
 
   DentryMover(NodeTable& nodes, const MountRoot& root) : nodes_(nodes), root_(root) {}
 
+  // The first precedes the reply to the helper's lookup of a new name in another parent. The second
+  // follows each move, when the table has its result.
+  std::function<void(const PendingLookupMove&)> on_move_pending;
+  std::function<void()> on_move_finished;
+
+  // Asks the kernel for the result of the previous process's move. Must start before any request.
+  Task<> resume_move(PendingLookupMove move);
   // Moves run one at a time. Fails with ENODEV if no path leads the helper to the directories.
   Task<Status> run_move(Move move);
 
@@ -124,6 +131,8 @@ class DentryMover {
   // Whether the helper of the active move is waiting for a kernel lock.
   bool is_helper_blocked() const;
   void record_move(EntryName target);
+  // `name` is the new name if the helper's lookup has moved the dentry.
+  void finish_move(pid_t thread_id, std::optional<std::string> name);
 
   NodeTable& nodes_;
   const MountRoot& root_;

@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "fuse/names/unreferenced_lookup.h"
+#include "fuse/process/thread_files.h"
 
 namespace tandemfs {
 namespace {
@@ -77,6 +78,29 @@ void MoveFollower::record_invalidation(NodeId id) {
   schedule_rehash(id, kSlowReplyProcessingTime);
 }
 
+void MoveFollower::restore_node(const KernelNode& node, const PendingLookupMove& move) {
+  watch_node(node, /*is_restored=*/true);
+  if (node.id == move.node && node.moving_thread_id == move.thread_id) {
+    tasks_.spawn_inline(mover_.resume_move(move));
+  } else if (node.moving_thread_id != 0) {
+    tasks_.spawn(wait_for_moving_thread(node.id, node.moving_thread_id));
+  }
+  if (node.needs_rehash) {
+    record_invalidation(node.id);
+  }
+}
+
+void MoveFollower::record_local_move(NodeId id, pid_t thread_id) {
+  nodes_.begin_dentry_move(id, thread_id);
+  tasks_.spawn(wait_for_moving_thread(id, thread_id));
+}
+
+// The reply has woken the thread, which moves the dentry before it returns from its call.
+Task<> MoveFollower::wait_for_moving_thread(NodeId id, pid_t thread_id) {
+  co_await wait_until_thread_sleeps(thread_id);
+  nodes_.end_dentry_move(id, thread_id);
+}
+
 Task<Status> MoveFollower::run_local_change(Task<Status> handler) {
   ++local_change_count_;
   BOOST_SCOPE_EXIT_ALL(&) { --local_change_count_; };
@@ -96,6 +120,7 @@ bool MoveFollower::has_current_parent(const KernelNode& node, const Attributes& 
   const KernelNode* const parent = nodes_.find_node(node.dentry_parent);
   return node.parent == 0 ||
          (parent != nullptr && parent->inode.number == attributes.parent_number &&
+          node.moving_thread_id == 0 &&
           !mover_.is_leaving_parent(node.id, attributes.parent_number));
 }
 
@@ -126,7 +151,7 @@ Task<Status> MoveFollower::wait_for_new_name(NodeId id) {
   const std::shared_ptr<Correction> correction = start_correction(id);
   co_await correction->is_finished.wait();
   if (correction->has_failed) {
-    nodes_.get_node(id).is_unhashed = true;
+    nodes_.mark_unhashed(id);
     co_return make_error(ESTALE);
   }
   co_return {};
@@ -196,12 +221,16 @@ Task<> MoveFollower::run_correction(NodeId id, std::shared_ptr<Correction> corre
       co_await sleep_for((1 + correction->error_count) * kRetryInterval);
     }
   }
+  if (const auto next = scheduled_rehashes_.lower_bound({id, Duration::zero()});
+      next == scheduled_rehashes_.end() || next->first != id) {
+    nodes_.set_needs_rehash(id, false);
+  }
   corrections_.erase(id);
   correction->is_finished.set();
 }
 
 Task<Result<bool>> MoveFollower::advance_correction(NodeId id, Correction& correction) {
-  while (nodes_.find_node(id) != nullptr && nodes_.get_node(id).is_changing_name) {
+  while (nodes_.find_node(id) != nullptr && nodes_.get_node(id).is_moving()) {
     co_await sleep_for(kRetryInterval);
   }
   if (nodes_.find_node(id) == nullptr || nodes_.get_node(id).parent == 0) {
@@ -220,7 +249,7 @@ Task<Result<bool>> MoveFollower::advance_correction(NodeId id, Correction& corre
   }
   DentryMover::Move move{id, Method::kLookUpNewName, CO_TRY(co_await find_path(node.inode))};
   if (const KernelNode* current = nodes_.find_node(id);
-      current == nullptr || current->is_changing_name ||
+      current == nullptr || current->is_moving() ||
       current->get_entry_name() != node.get_entry_name()) {
     co_return false;  // A local rename may explain the difference.
   }
@@ -365,6 +394,7 @@ void MoveFollower::correct_children_of_other_nodes(const KernelNode& primary) {
 }
 
 void MoveFollower::schedule_rehash(NodeId id, Duration delay) {
+  nodes_.set_needs_rehash(id, true);
   if (scheduled_rehashes_.emplace(id, delay).second) {
     tasks_.spawn(rehash_dentry(id, delay));
   }
@@ -385,8 +415,9 @@ Task<> MoveFollower::unhash_dentry(NodeId id) {
 
 Task<Result<std::vector<PathComponent>>> MoveFollower::find_path(InodeId directory) {
   std::vector<PathComponent> path;
+  std::set<InodeId> visited;  // Concurrent moves can lead back to a directory.
   while (directory != file_system_.get_root()) {
-    if (path.size() == NodeTable::kMaxDepth) {
+    if (!visited.insert(directory).second) {
       co_return make_error(ELOOP);
     }
     const InodeId parent = CO_TRY(co_await file_system_.get_move_watcher().find_parent(directory));

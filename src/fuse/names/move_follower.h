@@ -35,6 +35,11 @@ class MoveFollower {
   // Follows a reply after which the caller may unhash the dentry of `id`, wherever that is by then.
   void record_invalidation(NodeId id);
 
+  // Continues the work of the previous process on the directory `node`. `move` is its last move.
+  void restore_node(const KernelNode& node, const PendingLookupMove& move);
+
+  // Precedes the reply to the thread's RENAME that gives the directory `id` another parent.
+  void record_local_move(NodeId id, pid_t thread_id);
   // Runs the handler of a RENAME or RMDIR that may concern a directory.
   Task<Status> run_local_change(Task<Status> handler);
   // Precedes the reply to this mount's RENAME or RMDIR of `inode`. Ignores a file.
@@ -64,6 +69,7 @@ class MoveFollower {
     Event is_finished;
   };
 
+  Task<> wait_for_moving_thread(NodeId id, pid_t thread_id);
   Task<> follow_directory(InodeId directory);
   Task<bool> is_unrenamed_without_dentry(NodeId id);
   std::shared_ptr<Correction> start_correction(NodeId id);

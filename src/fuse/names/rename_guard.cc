@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "base/checksum.h"
 #include "base/counter.h"
 #include "fuse/names/deferred_lookup_error.h"
 #include "fuse/names/unreferenced_lookup.h"
@@ -17,7 +18,7 @@ constexpr Duration kRestartedCreateLifetime = std::chrono::seconds(10);
 // One without the parent's i_rwsem, and one with it.
 constexpr int kMaxCreateLookupCount = 2;
 constexpr int kMaxSnapshotAttemptCount = 1000;
-// From the use of a cached entry to the next lookup, if an earlier process had the call's requests.
+// From the use of a cached entry to the next lookup, if the call's earlier requests are unknown.
 constexpr Duration kMaxFirstLookupDelay = std::chrono::seconds(2);
 
 Counter renewed_directory_count("fuse.renewed_directories");
@@ -25,9 +26,14 @@ Counter hidden_target_count("fuse.hidden_rename_targets");
 Counter inspected_lookup_count("fuse.inspected_file_lookups");
 Counter restarted_lookup_count("fuse.restarted_lookups");
 
-// The arguments are contents of /proc/TID/syscall.
-bool may_be_same_call(const std::string& first, const std::string& second) {
-  return first == second || first == kRunningThreadText || second == kRunningThreadText;
+// `text` is the content of /proc/TID/syscall. Returns 0 for a running thread.
+uint64_t hash_registers(std::string_view text) {
+  return text == kRunningThreadText ? 0 : compute_checksum(as_byte_span(text), 0);
+}
+
+// The arguments are results of hash_registers.
+bool may_be_same_call(uint64_t first, uint64_t second) {
+  return first == second || first == 0 || second == 0;
 }
 
 // Whether the thread's lookup of `name`, in `call`, may be of a rename's target.
@@ -43,15 +49,47 @@ Task<bool> may_be_target_lookup(pid_t thread_id, const SystemCall& call, std::st
 
 }  // namespace
 
+const CallState* RenameGuard::find_call_state(pid_t thread_id) const {
+  const auto found = histories_.find(thread_id);
+  return found != histories_.end() ? &found->second : nullptr;
+}
+
+void RenameGuard::restore_call_state(pid_t thread_id, const CallState& state) {
+  History& history = histories_[thread_id] = {state};
+  lookup_count_ = std::max(lookup_count_, state.current.number);
+  if (state.restarted_create.inode) {
+    set_created_inode(history, *state.restarted_create.inode);
+  }
+}
+
+CallState::DeferredError RenameGuard::take_deferred_error(pid_t thread_id) {
+  const auto found = histories_.find(thread_id);
+  return found != histories_.end() ? std::exchange(found->second.deferred_error, {})
+                                   : CallState::DeferredError();
+}
+
+Task<bool> RenameGuard::is_lookup_for_removal(pid_t thread_id) {
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  if (!stack || stack->is_walking_path()) {
+    co_return false;
+  }
+  if (!stack->is_renaming() || !is_rename_target(thread_id)) {
+    co_return stack->is_removing_directory();
+  }
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  const bool is_replacing = (call.flags & (RENAME_EXCHANGE | RENAME_NOREPLACE)) == 0;
+  co_return is_replacing;
+}
+
 Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   const bool is_known = histories_.contains(thread_id);
   History& history = histories_[thread_id];
   const CoarseClock::time_point now = CoarseClock::now();
   const bool has_request = history.request_time != CoarseClock::time_point();
   const auto request_time = has_request ? history.request_time : now - kMaxFirstLookupDelay;
-  history.has_unknown_start = !is_known;
+  history.deferred_error = {};
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
-  const bool is_adjacent = !std::exchange(history.has_permission_check, false);
+  const bool is_adjacent = std::exchange(history.checked_directory, 0) == 0;
   history.is_repeated = is_adjacent && entry == history.current.get_entry_name();
   history.source_time = history.is_repeated ? history.previous_request_time : request_time;
   history.previous_request_time = request_time;
@@ -65,14 +103,14 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
     history.is_rename_target = is_adjacent && history.current.node != 0;
     history.restarted_source = 0;
     history.second_previous_node = history.previous.node;
-    std::swap(history.previous, history.current);
-    history.current.parent = entry.parent;
-    history.current.name = entry.name;
-    RestartedCreate& create = history.restarted_create;
-    if (entry == EntryName{create.parent, create.name}
-            ? ++create.lookup_count > kMaxCreateLookupCount
-            : create.lookup_count != 0) {
-      create = {};
+    history.previous = history.current;
+    history.current.set_entry_name(entry);
+    if (RestartedCreate& create = history.restarted_create; create.entry_hash) {
+      const bool is_created_entry = create.entry_hash == hash_value(entry);
+      create.lookup_count += is_created_entry ? 1 : 0;
+      if (create.lookup_count > (is_created_entry ? kMaxCreateLookupCount : 0)) {
+        history.end_restarted_create();
+      }
     }
   }
   history.current.node = 0;
@@ -96,9 +134,8 @@ void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& a
     current.inode = attributes.id;
     current.mode = attributes.mode;
     current.change_time_ns = attributes.change_time_ns;
-    if (RestartedCreate& create = found->second.restarted_create;
-        create.lookup_count != 0 && attributes.id.is_directory) {
-      create = {};
+    if (found->second.restarted_create.lookup_count != 0 && attributes.id.is_directory) {
+      found->second.end_restarted_create();
     }
   }
 }
@@ -112,29 +149,34 @@ void RenameGuard::record_restart(pid_t thread_id, NodeId target_parent) {
   }
 }
 
-std::shared_ptr<const InodeId> RenameGuard::adopt_reference(InodeId inode) {
+void RenameGuard::set_created_inode(History& history, InodeId inode) {
   const auto drop_reference = [&file_system = file_system_](const InodeId* referenced) {
     file_system.drop_references(*std::unique_ptr<const InodeId>(referenced), 1);
   };
-  return {std::make_unique<InodeId>(inode).release(), drop_reference};
+  history.restarted_create.inode = inode;
+  history.reference = {std::make_unique<InodeId>(inode).release(), drop_reference};
 }
 
 void RenameGuard::record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode) {
-  histories_[thread_id].restarted_create = {
-      entry.parent, std::string(entry.name), adopt_reference(inode),
-      read_thread_file(thread_id, "syscall"), get_time() + kRestartedCreateLifetime};
+  History& history = histories_[thread_id];
+  history.restarted_create = {
+      .entry_hash = hash_value(entry),
+      .register_hash = hash_registers(read_thread_file(thread_id, "syscall")),
+      .expiry = get_time() + kRestartedCreateLifetime};
+  set_created_inode(history, inode);
 }
 
 Task<> RenameGuard::record_restarted_truncation(const Credentials& caller, EntryName entry,
                                                 uint32_t mode) {
   const auto thread_id = static_cast<pid_t>(caller.thread_id);
-  std::string registers = co_await wait_for_system_call_text(thread_id);
-  histories_[thread_id].restarted_create = {.parent = entry.parent,
-                                            .name = std::string(entry.name),
-                                            .registers = std::move(registers),
-                                            .expiry = get_time() + kRestartedCreateLifetime,
-                                            .mode = mode,
-                                            .umask = caller.umask};
+  const std::string registers = co_await wait_for_system_call_text(thread_id);
+  History& history = histories_[thread_id];
+  history.end_restarted_create();
+  history.restarted_create = {.entry_hash = hash_value(entry),
+                              .register_hash = hash_registers(registers),
+                              .expiry = get_time() + kRestartedCreateLifetime,
+                              .mode = mode,
+                              .umask = caller.umask};
 }
 
 Task<Result<Attributes>> RenameGuard::create_for_restarted_truncation(Credentials caller,
@@ -146,7 +188,7 @@ Task<Result<Attributes>> RenameGuard::create_for_restarted_truncation(Credential
     co_return make_error(ENOENT);
   }
   const std::string registers = co_await wait_for_system_call_text(thread_id);
-  if (registers != create.registers) {
+  if (hash_registers(registers) != create.register_hash) {
     co_return make_error(ENOENT);
   }
   caller.umask = create.umask;
@@ -159,7 +201,7 @@ Task<Result<Attributes>> RenameGuard::create_for_restarted_truncation(Credential
     if (file) {
       // If this reply fails a revalidation, the fresh lookup must not create a second file.
       file_system_.add_reference(file->id);
-      histories_[thread_id].restarted_create.inode = adopt_reference(file->id);
+      set_created_inode(histories_[thread_id], file->id);
     } else if (file.error().code == EEXIST) {
       file = co_await file_system_.lookup(caller, directory, name);
     } else {
@@ -174,17 +216,18 @@ std::shared_ptr<const InodeId> RenameGuard::find_inode_of_restarted_create(pid_t
   if (found == histories_.end()) {
     return nullptr;
   }
-  RestartedCreate& create = found->second.restarted_create;
+  const RestartedCreate& create = found->second.restarted_create;
   if (create.lookup_count == 0 || get_time() > create.expiry ||
-      !may_be_same_call(create.registers, read_thread_file(thread_id, "syscall"))) {
-    create = {};
+      !may_be_same_call(create.register_hash,
+                        hash_registers(read_thread_file(thread_id, "syscall")))) {
+    found->second.end_restarted_create();
   }
-  return create.inode;
+  return found->second.reference;
 }
 
 bool RenameGuard::has_restarted_create(pid_t thread_id) const {
   const auto found = histories_.find(thread_id);
-  return found != histories_.end() && found->second.restarted_create.parent != 0;
+  return found != histories_.end() && found->second.restarted_create.entry_hash;
 }
 
 tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
@@ -195,9 +238,9 @@ tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
   return make_error(ESTALE);
 }
 
-void RenameGuard::record_permission_check(pid_t thread_id) {
+void RenameGuard::record_permission_check(pid_t thread_id, NodeId directory) {
   History& history = histories_[thread_id];
-  history.has_permission_check = true;
+  history.checked_directory = directory;
   history.request_time = CoarseClock::now();
 }
 
@@ -233,7 +276,7 @@ void RenameGuard::record_symbolic_link(pid_t thread_id) {
   history.has_symbolic_link = true;
   if (history.restarted_create.lookup_count != 0) {
     // The call is following that link, and may end without a further request.
-    history.restarted_create = {};
+    history.end_restarted_create();
   }
 }
 
@@ -259,8 +302,7 @@ ReadyOrTask<Status> RenameGuard::check_lookup(pid_t thread_id, std::optional<Ino
     return Status();
   }
   History& history = found->second;
-  if (inode ? inode->is_directory || history.has_unknown_start || history.is_rename_target ||
-                  may_have_cached_source(history)
+  if (inode ? inode->is_directory || history.is_rename_target || may_have_cached_source(history)
             : history.is_rename_target && history.previous.inode.is_directory) {
     return check_history(thread_id, history, inode);
   }
@@ -276,9 +318,6 @@ Task<Status> RenameGuard::check_history(pid_t thread_id, History history,
   }
   if (inode && may_have_cached_source(history)) {
     CO_TRY(co_await check_cached_source(thread_id, history, *inode));
-  }
-  if (history.has_unknown_start && inode) {
-    co_return co_await check_unknown_source(thread_id, history, *inode);
   }
   if (history.is_rename_target && history.previous.inode.is_directory) {
     CO_TRY(co_await check_source_ancestry(thread_id, history));
@@ -328,8 +367,9 @@ Task<> RenameGuard::retire_if_stale_ancestor(pid_t thread_id, const History& his
       continue;
     }
     const SystemCall call = co_await inspect_system_call(thread_id);
-    if (call.kind == SystemCall::Kind::kUnknown || call.source.filename() == history.current.name ||
-        call.target.filename() == history.current.name) {
+    const std::string_view name = history.current.get_entry_name().name;
+    if (call.kind == SystemCall::Kind::kUnknown || call.source.filename() == name ||
+        call.target.filename() == name) {
       renewed_directory_count.add();
       nodes_.retire_node(ancestor);
       co_return;
@@ -392,15 +432,6 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
   co_return restart_lookup(thread_id);
 }
 
-Task<Status> RenameGuard::check_unknown_source(pid_t thread_id, const History& history,
-                                               InodeId inode) {
-  const SystemCall call = co_await inspect_system_call(thread_id);
-  if (call.kind != SystemCall::Kind::kRename || call.target.filename() != history.current.name) {
-    co_return {};
-  }
-  co_return co_await restart_unless_mounted(thread_id, history, call, inode);
-}
-
 bool RenameGuard::may_have_cached_source(const History& history) const {
   return entry_cache_.has_revoked_entry(history.source_time) && history.may_restart &&
          !history.is_rename_target;
@@ -423,11 +454,10 @@ Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& hi
   std::vector<std::string> changed_names;
   for (const EntryCache::Entry& entry : entries) {
     const KernelNode* const node = nodes_.find_node(entry.node);
-    const Lookup source{.parent = entry.parent,
-                        .name = entry.name,
-                        .node = entry.node,
-                        .inode = node != nullptr ? node->inode : InodeId(),
-                        .change_time_ns = entry.change_time_ns};
+    Lookup source{.node = entry.node,
+                  .inode = node != nullptr ? node->inode : InodeId(),
+                  .change_time_ns = entry.change_time_ns};
+    source.set_entry_name({entry.parent, entry.name});
     if (co_await has_changed(source)) {
       changed_names.push_back(entry.name);
     }
@@ -438,7 +468,7 @@ Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& hi
   const SystemCall call = co_await inspect_system_call(thread_id);
   if ((call.kind == SystemCall::Kind::kRename &&
        std::ranges::count(changed_names, call.source.filename().native()) == 0) ||
-      !co_await may_be_target_lookup(thread_id, call, history.current.name)) {
+      !co_await may_be_target_lookup(thread_id, call, history.current.get_entry_name().name)) {
     co_return {};
   }
   co_return co_await restart_unless_mounted(thread_id, history, call, inode);
@@ -448,8 +478,9 @@ Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& hi
 Task<Status> RenameGuard::restart_unless_mounted(pid_t thread_id, const History& history,
                                                  const SystemCall& call, InodeId inode) {
   const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
-  if (nodes_.find_node(history.current.get_entry_name(), inode) != nullptr &&
-      (inode.is_directory || may_have_mount_point(thread_id, {&history.current.name, 1}))) {
+  if (const std::string name = history.current.name.c_str();
+      nodes_.find_node(history.current.get_entry_name(), inode) != nullptr &&
+      (inode.is_directory || may_have_mount_point(thread_id, {&name, 1}))) {
     co_return {};
   }
   const Status status = restart_lookup(thread_id);
@@ -498,8 +529,9 @@ Task<bool> RenameGuard::has_changed(const Lookup& lookup) {
     co_return false;  // A call in progress would hold both.
   }
   Task<Result<Attributes>> operation =
-      lookup.inode.is_directory ? look_up_unreferenced(file_system_, parent->inode, lookup.name)
-                                : file_system_.get_attributes(lookup.inode);
+      lookup.inode.is_directory
+          ? look_up_unreferenced(file_system_, parent->inode, lookup.name.c_str())
+          : file_system_.get_attributes(lookup.inode);
   const Result<Attributes> actual = co_await operation;
   co_return !actual || actual->id != lookup.inode ||
       actual->change_time_ns != lookup.change_time_ns;
@@ -510,7 +542,7 @@ Task<Result<Attributes>> RenameGuard::repeat_lookup(const Lookup& lookup) {
   if (parent == nullptr) {
     co_return make_error(ESTALE);
   }
-  co_return co_await look_up_unreferenced(file_system_, parent->inode, lookup.name);
+  co_return co_await look_up_unreferenced(file_system_, parent->inode, lookup.name.c_str());
 }
 
 // Whether both names now exist at one time, with types that justify any EISDIR or ENOTDIR which the

@@ -22,7 +22,7 @@
 
 #include "fs/node/file_system.h"
 #include "fuse/names/entry_cache.h"
-#include "fuse/nodes/node_table.h"
+#include "fuse/nodes/call_state.h"
 #include "fuse/process/system_call.h"
 #include "fuse/process/thread_map.h"
 #include "runtime/ready_or_task.h"
@@ -41,6 +41,11 @@ class RenameGuard {
   RenameGuard(FileSystem& file_system, NodeTable& nodes, const EntryCache& entry_cache)
       : file_system_(file_system), nodes_(nodes), entry_cache_(entry_cache) {}
 
+  // Returns null for a thread without a state.
+  const CallState* find_call_state(pid_t thread_id) const;
+  // Takes over the reference of `state.restarted_create`.
+  void restore_call_state(pid_t thread_id, const CallState& state);
+
   // Every lookup calls these in order. `inode` is nullopt if the name is absent. The first two fail
   // with the error that must replace the reply.
   Status begin_lookup(pid_t thread_id, EntryName entry);
@@ -57,6 +62,8 @@ class RenameGuard {
   // which has lost the source's name. With one node for both, the call would succeed without
   // RENAME.
   ReadyOrTask<bool> may_be_moved_source(pid_t thread_id, EntryName entry, InodeId inode);
+  // Whether the lookup is of the name that an rmdir removes, or that a rename replaces.
+  Task<bool> is_lookup_for_removal(pid_t thread_id);
   void record_reply(pid_t thread_id, NodeId node, const Attributes& attributes);
 
   // Call these two before record_other_request. The first returns 0 if the node is unknown.
@@ -82,7 +89,7 @@ class RenameGuard {
   // Whether those two can succeed. Neither need be called otherwise.
   bool has_restarted_create(pid_t thread_id) const;
   // Follows each GETATTR of a directory.
-  void record_permission_check(pid_t thread_id);
+  void record_permission_check(pid_t thread_id, NodeId directory);
   // Follows each READLINK.
   void record_symbolic_link(pid_t thread_id);
   bool is_restarted(pid_t thread_id) const;
@@ -91,65 +98,27 @@ class RenameGuard {
   // Whether the paths of `call` may have "..", or a symbolic link that might.
   bool may_walk_to_parent(pid_t thread_id, const SystemCall& call) const;
 
+  // The error lasts until the thread's next request.
+  void defer_error(pid_t thread_id, CallState::DeferredError error) {
+    histories_[thread_id].deferred_error = error;
+  }
+  // Its directory is 0 if there is none.
+  CallState::DeferredError take_deferred_error(pid_t thread_id);
+
   // Brackets a RENAME between two directories, during which the kernel starts no other.
   void set_move_in_progress(bool is_in_progress) { is_move_in_progress_ = is_in_progress; }
 
  private:
-  struct Lookup {
-    NodeId parent = 0;
-    std::string name;
-    NodeId node = 0;  // 0 if the lookup failed.
-    InodeId inode;
-    uint32_t mode = 0;
-    int64_t change_time_ns = 0;
-    uint64_t number = 0;  // Its position among the mount's lookups.
+  using Lookup = CallState::Lookup;
+  using RestartedCreate = CallState::RestartedCreate;
 
-    EntryName get_entry_name() const { return {parent, name}; }
-  };
+  struct History : CallState {
+    std::shared_ptr<const InodeId> reference;  // To `restarted_create.inode`.
 
-  struct RestartedCreate {
-    NodeId parent = 0;
-    std::string name;
-    std::shared_ptr<const InodeId> inode;  // Referenced.
-    // A call can fail without a further request, so these limit what counts as the same call.
-    std::string registers;
-    Instant expiry;
-    int lookup_count = 0;
-    uint32_t mode =
-        0;  // Of the file that a lookup must create, which becomes `inode`. Otherwise 0.
-    uint32_t umask = 0;
-  };
-
-  // A thread's latest lookups. A system call that sends only lookups has no visible end, so they
-  // may belong to earlier calls.
-  struct History {
-    Lookup current;
-    Lookup previous;
-    NodeId second_previous_node = 0;
-    bool is_repeated = false;           // `current` has been requested twice in a row.
-    NodeId repeated_node = 0;           // The earlier reply, if is_repeated.
-    bool has_permission_check = false;  // Since `current`.
-    bool is_rename_target = false;      // `current` is, and `previous` is the source.
-    // No permission check has preceded `current`, so the node's previous process may have answered
-    // the lookup of a rename's source.
-    bool has_unknown_start = false;
-    bool has_unknown_previous = false;  // The same, but a repetition of `current` keeps it.
-    // Of the thread's latest request, and of the one before that.
-    CoarseClock::time_point request_time;
-    CoarseClock::time_point previous_request_time;
-    CoarseClock::time_point
-        source_time;  // The earliest use of the source, if `current` is a target.
-    bool is_restarted = false;
-    bool may_restart = true;
-    bool has_symbolic_link = false;
-    // ESTALE has only failed a revalidation, so the fresh lookup that follows needs it again.
-    bool is_restart_pending = false;
-    // The source and the target's parent of a rename that was restarted for their ancestry.
-    NodeId restarted_source = 0;
-    NodeId restarted_parent = 0;
-    // Where the target's path starts, of a rename that may have been restarted at its source.
-    NodeId restarted_directory = 0;
-    RestartedCreate restarted_create;
+    void end_restarted_create() {
+      restarted_create = {};
+      reference.reset();
+    }
   };
 
   Task<Status> check_history(pid_t thread_id, History history, std::optional<InodeId> inode);
@@ -162,7 +131,6 @@ class RenameGuard {
   Task<> retire_if_stale_ancestor(pid_t thread_id, const History& history, InodeId directory);
   Task<Status> check_source_ancestry(pid_t thread_id, const History& history);
   Task<Status> check_source_change(pid_t thread_id, const History& history, InodeId inode);
-  Task<Status> check_unknown_source(pid_t thread_id, const History& history, InodeId inode);
   bool may_have_cached_source(const History& history) const;
   Task<Status> check_cached_source(pid_t thread_id, const History& history, InodeId inode);
   // Restarts the call of the current lookup, which has found `inode`, unless that could detach
@@ -172,7 +140,8 @@ class RenameGuard {
   // Whether the kernel may have used a cached directory instead of the result of `lookup`.
   bool is_replaced_by_cache(const Lookup& lookup) const;
   Task<bool> have_coexisted(const History& history, InodeId inode);
-  std::shared_ptr<const InodeId> adopt_reference(InodeId inode);
+  // Takes over one reference to `inode`.
+  void set_created_inode(History& history, InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
   Task<Result<Attributes>> repeat_lookup(const Lookup& lookup);
   Task<Result<bool>> are_lookups_consistent(const History& history, InodeId inode);

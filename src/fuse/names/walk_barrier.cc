@@ -55,19 +55,10 @@ Task<Status> WalkBarrier::run_rename(pid_t thread_id, Parents parents, Task<Stat
   closed_directories_.insert(parents.begin(), parents.end());
   co_await wait_for_threads(parents);
   const Status status = co_await handler;
-  open_after_rename(thread_id, parents);
-  co_return status;
-}
-
-void WalkBarrier::record_resumed_rename(pid_t thread_id, Parents parents) {
-  closed_directories_.insert(parents.begin(), parents.end());
-  open_after_rename(thread_id, parents);
-}
-
-// The kernel moves the dentries when the caller runs again.
-void WalkBarrier::open_after_rename(pid_t thread_id, Parents parents) {
+  // The kernel moves the dentries when the caller runs again.
   directories_[thread_id] = parents.front();
   tasks_.spawn(open_directories(parents));
+  co_return status;
 }
 
 Task<> WalkBarrier::wait_for_threads(Parents parents) {

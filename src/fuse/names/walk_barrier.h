@@ -32,12 +32,9 @@ class WalkBarrier {
 
   // Runs the handler of the thread's RENAME.
   Task<Status> run_rename(pid_t thread_id, Parents parents, Task<Status> handler);
-  // Follows the reply to a RENAME that the node's previous process had committed.
-  void record_resumed_rename(pid_t thread_id, Parents parents);
 
  private:
   Task<> wait_and_enter_directory(pid_t thread_id, NodeId directory);
-  void open_after_rename(pid_t thread_id, Parents parents);
   Task<> wait_for_threads(Parents parents);
   Task<> open_directories(Parents parents);
 

@@ -23,6 +23,9 @@ FileDescriptor open_by_node_id(const MountRoot& root, NodeId id);
 // result is arbitrary for a file of another filesystem.
 NodeId find_descriptor_node(pid_t thread_id, int descriptor);
 
+// Returns the node of the parent of the directory's dentry, or 0. Sends requests.
+NodeId find_dentry_parent(const MountRoot& root, NodeId directory);
+
 // Whether a request of `thread_id` for `node` belongs to the open of the root in these functions.
 bool is_opening_root(pid_t thread_id, NodeId node);
 

@@ -28,16 +28,23 @@ NodeTable::NodeTable(InodeId root, NodeId first_id) : next_id_(first_id) {
 
 void NodeTable::restore_nodes(std::span<const KernelNode> nodes, NodeId next_id) {
   next_id_ = next_id;
-  for (const KernelNode& node : nodes) {
-    if (node.parent != 0) {
-      for (const NodeId id : find_nodes_of_entry(node.get_entry_name())) {
-        get_node(id).is_superseded = get_node(id).is_retired = true;
-      }
-    }
-    nodes_.insert(node);
-  }
+  nodes_.insert(nodes.begin(), nodes.end());
   for (const KernelNode& node : nodes) {
     adjust_child_count(node.parent, node.inode, 1);
+  }
+}
+
+void NodeTable::add_former_name(NodeId id, EntryName entry) {
+  former_names_.push_front({id, entry.parent, std::string(entry.name), Clock::now()});
+}
+
+template <typename Value>
+void NodeTable::set_member(const KernelNode* node, Value KernelNode::* member, Value value) {
+  if (node != nullptr && node->*member != value) {
+    const_cast<KernelNode*>(node)->*member = value;
+    if (on_node_changed) {
+      on_node_changed(*node);
+    }
   }
 }
 
@@ -93,7 +100,8 @@ InodeId NodeTable::find_inode(EntryName entry) const {
 
 bool NodeTable::is_ancestor(NodeId ancestor, NodeId descendant) const {
   const KernelNode* node = find_node(descendant);
-  for (size_t depth = 0; node != nullptr && depth < kMaxDepth; ++depth) {
+  // The table can have a cycle while it is wrong about a dentry.
+  for (size_t depth = 0; node != nullptr && depth < nodes_.size(); ++depth) {
     if (node->id == ancestor) {
       return true;
     }
@@ -103,14 +111,28 @@ bool NodeTable::is_ancestor(NodeId ancestor, NodeId descendant) const {
 }
 
 void NodeTable::set_dentry_parent(NodeId id, NodeId parent) {
-  if (const KernelNode* node = find_node(id)) {
-    node->dentry_parent = parent;
-  }
+  set_member(find_node(id), &KernelNode::dentry_parent, parent);
 }
 
-void NodeTable::retire_node(NodeId id) {
-  if (const KernelNode* node = find_node(id)) {
-    node->is_retired = true;
+void NodeTable::retire_node(NodeId id) { set_member(find_node(id), &KernelNode::is_retired, true); }
+
+void NodeTable::supersede_node(NodeId id) {
+  set_member(find_node(id), &KernelNode::is_superseded, true);
+  retire_node(id);
+}
+
+void NodeTable::set_needs_rehash(NodeId id, bool needs_rehash) {
+  set_member(find_node(id), &KernelNode::needs_rehash, needs_rehash);
+}
+
+void NodeTable::begin_dentry_move(NodeId id, pid_t thread_id) {
+  set_member(find_node(id), &KernelNode::moving_thread_id, thread_id);
+}
+
+void NodeTable::end_dentry_move(NodeId id, pid_t thread_id) {
+  if (const KernelNode* node = find_node(id);
+      node != nullptr && node->moving_thread_id == thread_id) {
+    set_member(node, &KernelNode::moving_thread_id, 0);
   }
 }
 
@@ -150,13 +172,13 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, Reuse re
   }
   for (const KernelNode& node :
        boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
-    node.is_superseded = &node != existing;
+    set_member(&node, &KernelNode::is_superseded, &node != existing);
   }
   if (existing != nullptr) {
     auto& by_use = nodes_.get<ByUse>();
     by_use.relocate(by_use.end(), by_use.iterator_to(*existing));
     ++existing->lookup_count;
-    existing->is_unhashed = false;
+    set_member(existing, &KernelNode::is_unhashed, false);
     return *existing;
   }
   adjust_child_count(entry.parent, inode, 1);
@@ -165,19 +187,19 @@ const KernelNode& NodeTable::add_lookup(EntryName entry, InodeId inode, Reuse re
                                          .inode = inode,
                                          .parent = entry.parent,
                                          .name = std::string(entry.name),
-                                         .lookup_count = 1,
-                                         .dentry_parent = entry.parent})
+                                         .dentry_parent = entry.parent,
+                                         .lookup_count = 1})
                                 .first;
-  if (on_node_named) {
-    on_node_named(node);
+  if (on_node_changed) {
+    on_node_changed(node);
   }
   return node;
 }
 
 void NodeTable::replace_inode(NodeId id, InodeId inode) {
   nodes_.modify(nodes_.find(id), [&](KernelNode& node) { node.inode = inode; });
-  if (on_node_named) {
-    on_node_named(get_node(id));
+  if (on_node_changed) {
+    on_node_changed(get_node(id));
   }
 }
 
@@ -197,8 +219,12 @@ void NodeTable::forget_lookups(NodeId id, uint64_t count) {
 void NodeTable::mark_unhashed(EntryName entry) {
   for (const KernelNode& node :
        boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
-    node.is_unhashed = true;
+    set_member(&node, &KernelNode::is_unhashed, true);
   }
+}
+
+void NodeTable::mark_unhashed(NodeId id) {
+  set_member(find_node(id), &KernelNode::is_unhashed, true);
 }
 
 bool NodeTable::has_hashed_dentry(EntryName entry) const {
@@ -268,11 +294,14 @@ void NodeTable::move_node(NodeId id, EntryName entry) {
   if (find_node(id) == nullptr || get_node(id).parent == 0) {
     return;
   }
-  get_node(id).is_superseded = false;
+  set_member(find_node(id), &KernelNode::is_superseded, false);
   set_entry_names({id}, entry);
   for (const KernelNode& node :
        boost::make_iterator_range(nodes_.get<ByName>().equal_range(entry))) {
-    node.is_superseded = node.is_retired = node.is_unhashed = node.id != id;
+    for (const auto member :
+         {&KernelNode::is_superseded, &KernelNode::is_retired, &KernelNode::is_unhashed}) {
+      set_member(&node, member, node.id != id);
+    }
   }
 }
 
@@ -335,7 +364,10 @@ void NodeTable::set_entry_names(const NodeIds& ids, EntryName entry) {
     adjust_child_count(entry.parent, renamed.inode, 1);
     nodes_.modify(nodes_.iterator_to(renamed), [&](KernelNode& node) {
       if (node.inode.is_directory && entry.parent != 0 && entry != node.get_entry_name()) {
-        former_names_.push_front({id, node.parent, node.name, Clock::now()});
+        add_former_name(id, node.get_entry_name());
+        if (on_directory_moved) {
+          on_directory_moved(id, node.get_entry_name());
+        }
       }
       if (node.inode.is_directory && entry.parent != 0 && entry.parent != node.parent) {
         // Its dentry may have stayed behind. The kernel would have to move it during a lookup,
@@ -348,8 +380,8 @@ void NodeTable::set_entry_names(const NodeIds& ids, EntryName entry) {
       node.parent = entry.parent;
       node.name = entry.name;
     });
-    if (on_node_named) {
-      on_node_named(renamed);
+    if (on_node_changed) {
+      on_node_changed(renamed);
     }
   }
 }

@@ -58,6 +58,16 @@ struct KernelNode {
   InodeId inode;
   NodeId parent = 0;  // 0 for the root, and after the kernel has removed the dentry.
   std::string name;
+  // The next process inherits these beliefs about the dentry, so only NodeTable changes them.
+  // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name. 0 if it is
+  // unknown.
+  NodeId dentry_parent = 0;
+  // The thread that has a reply after which it changes the dentry's parent, until it has run.
+  pid_t moving_thread_id = 0;
+  bool is_superseded = false;  // The latest lookup of its name returned another node.
+  bool is_retired = false;     // No lookup returns it again.
+  bool is_unhashed = false;    // The kernel may have dropped its name since.
+  bool needs_rehash = false;   // MoveFollower has yet to check the dentry by a lookup.
   // The table does not index these members.
   mutable uint64_t lookup_count = 0;  // Equals the filesystem references held for this node.
   mutable SizeBounds kernel_size;
@@ -68,22 +78,17 @@ struct KernelNode {
   // one.
   mutable int64_t change_time_ns = 0;
   mutable uint64_t unchanged_since_lookup = UINT64_MAX;
-  // The dentry's parent. Unlike `parent`, it remains when the dentry loses its name. 0 if it is
-  // unknown.
-  mutable NodeId dentry_parent = 0;
   mutable uint32_t open_count = 0;
   // W_OK or X_OK for each handle that has one (execution_conflict.h).
   mutable boost::container::small_flat_map<uint64_t, int, 1> access_masks;
   mutable uint32_t child_count = 0;
-  mutable uint32_t subdirectory_count = 0;  // Of those children.
-  mutable bool is_superseded = false;       // The latest lookup of its name returned another node.
-  mutable bool is_retired = false;          // No lookup returns it again.
-  mutable bool is_unhashed = false;         // The kernel may have dropped its name since.
-  mutable bool is_changing_name = false;    // Its RENAME or RMDIR is unanswered.
+  mutable uint32_t subdirectory_count = 0;        // Of those children.
+  mutable bool is_changing_name = false;          // Its RENAME or RMDIR is unanswered.
   mutable bool has_refreshed_link_count = false;  // By CacheInvalidator, after the last unlink.
 
   EntryName get_entry_name() const { return {parent, name}; }
   bool is_hashed() const { return !is_superseded && !is_unhashed; }
+  bool is_moving() const { return is_changing_name || moving_thread_id != 0; }
   uint64_t get_inode_number() const { return inode.number; }
   // The value of OpenFile::kernel_inode_id, which is unique among the mounts of the process.
   uint64_t get_kernel_inode_id() const { return std::bit_cast<uintptr_t>(this); }
@@ -97,16 +102,19 @@ class NodeTable : boost::noncopyable {
   // Which node a lookup returns, if that exists. Otherwise it gets a new one.
   enum class Reuse : uint8_t { kSameEntry, kOldestOfInode, kNone };
 
-  // Bounds a walk up the dentries, which can form a cycle if one that a rename moved was unknown.
-  static constexpr size_t kMaxDepth = 4096;
+  static constexpr size_t kFormerNameCount = 64;
 
   explicit NodeTable(InodeId root, NodeId first_id = kRootNodeId + 1);
 
-  // If set, called for each new node, and after each change of a node's name or inode.
-  std::function<void(const KernelNode&)> on_node_named;
+  // If set, called for each new node, and after each change of a node's dentry or inode.
+  std::function<void(const KernelNode&)> on_node_changed;
+  // If set, called with the entry from which a directory's dentry is moved.
+  std::function<void(NodeId, EntryName)> on_directory_moved;
   // Adds the nodes of an earlier process, the most recently looked up one last. Later nodes get IDs
   // from `next_id`. Requires a table without lookups.
   void restore_nodes(std::span<const KernelNode> nodes, NodeId next_id);
+  // A revalidation that the kernel has begun at `entry` may still be for the dentry of `id`.
+  void add_former_name(NodeId id, EntryName entry);
 
   // Returns null for a node that the kernel has forgotten.
   const KernelNode* find_node(NodeId id) const {
@@ -149,6 +157,7 @@ class NodeTable : boost::noncopyable {
 
   // Follows a failed lookup, and ENOENT for a removal or rename.
   void mark_unhashed(EntryName entry);
+  void mark_unhashed(NodeId id);
   // Whether a lookup of `entry` is the revalidation of a dentry.
   bool has_hashed_dentry(EntryName entry) const;
   // Returns the node of that dentry if it is a directory, and else 0.
@@ -166,6 +175,8 @@ class NodeTable : boost::noncopyable {
   void remove_entry(EntryName entry, std::span<const NodeId> excluded = {});
   void move_entry(EntryName source, EntryName target, std::span<const NodeId> excluded = {});
   void exchange_entries(EntryName first, EntryName second, std::span<const NodeId> excluded = {});
+  // No lookup returns `id` again, and nothing moves its dentry.
+  void remove_name(NodeId id) { set_entry_names({id}, {}); }
   // The kernel has moved the dentry of `id`, if it still has one, and unhashed any other at
   // `entry`.
   void move_node(NodeId id, EntryName entry);
@@ -175,6 +186,12 @@ class NodeTable : boost::noncopyable {
   // These ignore a node that the kernel has forgotten.
   void set_dentry_parent(NodeId id, NodeId parent);
   void retire_node(NodeId id);
+  // The kernel has unhashed the dentry of `id`, which stays where it is.
+  void supersede_node(NodeId id);
+  void set_needs_rehash(NodeId id, bool needs_rehash);
+  // These two set and clear KernelNode::moving_thread_id. The second ignores another thread.
+  void begin_dentry_move(NodeId id, pid_t thread_id);
+  void end_dentry_move(NodeId id, pid_t thread_id);
 
   void append_nodes_of_inode(InodeId inode, std::vector<NodeId>& output) const;
   std::vector<NodeId> find_nodes_of_inode(InodeId inode) const;
@@ -213,6 +230,9 @@ class NodeTable : boost::noncopyable {
   const KernelNode* search_node(NodeId id) const;
   // Returns the node of `inode` with the lowest ID for which `predicate` is true, or null.
   const KernelNode* find_oldest_node(InodeId inode, auto predicate) const;
+  // For the members of KernelNode that describe its dentry and are not indexed. Ignores null.
+  template <typename Value>
+  void set_member(const KernelNode* node, Value KernelNode::* member, Value value);
   const KernelNode* reattach_node(EntryName entry, InodeId inode);
   void share_node(const KernelNode& node, EntryName entry);
   NodeIds find_affected_nodes(EntryName entry, std::span<const NodeId> excluded) const;
@@ -224,7 +244,7 @@ class NodeTable : boost::noncopyable {
   mutable std::array<RecentNode, 16> recent_nodes_;
   NodeId next_id_;
   std::map<NodeId, EntrySet> other_entries_;
-  boost::circular_buffer<FormerName> former_names_{64};  // Of directories, the latest first.
+  boost::circular_buffer<FormerName> former_names_{kFormerNameCount};  // The latest first.
 };
 
 }  // namespace tandemfs

@@ -27,6 +27,8 @@ class KernelStack {
   // Whether the thread is in a rename. The entry points of the system calls and of io_uring all
   // have that word in their names, and are never inlined.
   bool is_renaming() const { return text_.find("rename") != std::string::npos; }
+  // The same for rmdir.
+  bool is_removing_directory() const { return text_.find("rmdir") != std::string::npos; }
 
  private:
   explicit KernelStack(std::string text) : text_(std::move(text)) {}

@@ -56,14 +56,6 @@ ByteSpan copy_prefix(ByteSpan source, std::span<uint8_t> target) {
   return source.subspan(byte_count);
 }
 
-void set_name(NodeRecord& node, EntryName entry) {
-  node.parent = 0;
-  order_stores();
-  node.name[entry.name.copy(node.name.data(), NAME_MAX)] = '\0';
-  order_stores();
-  node.parent = entry.parent;
-}
-
 void resolve_change(RequestRecord& request, RequestRecord::Outcome outcome) {
   if (outcome != RequestRecord::Outcome::kNoEffect) {
     request.outcome = outcome;
@@ -114,7 +106,9 @@ ConnectionState::ConnectionState(SharedMemory& memory, int listing_file)
       handles_(memory, kMaxHandleRecordCount),
       requests_(memory, kMaxRequestRecordCount),
       messages_(std::make_shared<MessageStore>(memory)),
-      listings_(memory, listing_file) {}
+      listings_(memory, listing_file),
+      calls_(memory),
+      dentry_log_(memory) {}
 
 ConnectionState::ConnectionState(SharedMemory& memory, const ConnectionState* sibling)
     : fields_(memory.map_array<Fields>(1)),
@@ -122,10 +116,13 @@ ConnectionState::ConnectionState(SharedMemory& memory, const ConnectionState* si
       handles_(sibling->handles_.create_sibling()),
       requests_(sibling->requests_.create_sibling()),
       messages_(sibling->messages_),
-      listings_(&sibling->listings_) {}
+      listings_(&sibling->listings_),
+      calls_(&sibling->calls_),
+      dentry_log_(memory, &sibling->dentry_log_) {}
 
 bool ConnectionState::has_overflowed() const {
-  return nodes_.has_overflowed() || handles_.has_overflowed() || requests_.has_overflowed();
+  return nodes_.has_overflowed() || handles_.has_overflowed() || requests_.has_overflowed() ||
+         calls_.has_overflowed() || dentry_log_.has_overflowed();
 }
 
 bool ConnectionState::has_capacity_for(uint32_t opcode) const {
@@ -148,6 +145,7 @@ void ConnectionState::recover_state(int device) {
     }
   });
   listings_.recover_state();
+  recover_last_reply(device);
   const ByteSpan buffer = messages_->get_read_buffer();
   const fuse_in_header header = *ByteReader(buffer).read_struct<fuse_in_header>();
   if (fields_->is_reading && header.len != 0 && record_effects(buffer.first(header.len)) &&
@@ -185,7 +183,23 @@ void ConnectionState::recover_state(int device) {
   }
 }
 
+void ConnectionState::recover_last_reply(int device) {
+  const uint64_t request_id = fields_->replying_request_id;
+  const bool is_sent = request_id != 0 && !is_request_waiting(device, request_id);
+  calls_.recover_state(is_sent ? 0 : request_id);
+  dentry_log_.recover_state(is_sent, [this](NodeId id) {
+    NodeRecord* const node = nodes_.find_record(id);
+    return node != nullptr ? &node->dentry : nullptr;
+  });
+  fields_->replying_request_id = 0;
+}
+
 void ConnectionState::append_inherited_state(InheritedState& state) const {
+  for (const CallTable::Record* const call : calls_.list_records()) {
+    if (const std::optional<InodeId>& inode = call->state.restarted_create.inode) {
+      state.reference_counts.emplace_back(*inode, 1);
+    }
+  }
   for (const NodeRecord* const node : nodes_.list_records()) {
     state.reference_counts.emplace_back(node->inode, node->lookup_count);
   }
@@ -291,7 +305,16 @@ bool ConnectionState::write_reply(int device, uint64_t request_id, RequestRecord
     record_reply(*record, body);
   }
   const auto byte_count = static_cast<uint32_t>(sizeof(fuse_out_header) + body.size());
+  fields_->replying_request_id = request_id;
+  order_stores();
+  if (record != nullptr) {
+    calls_.begin_reply(static_cast<pid_t>(record->header.pid), request_id);
+  }
   const bool is_accepted = write_message(device, {byte_count, -error, request_id}, body);
+  calls_.end_reply();
+  dentry_log_.commit_changes();
+  fields_->replying_request_id = 0;
+  order_stores();
   if (!is_accepted && record != nullptr) {
     undo_reply(*record);
   }
@@ -369,12 +392,16 @@ void ConnectionState::erase_request(RequestRecord& request) {
   requests_.remove_record(request);
 }
 
-void ConnectionState::record_name(const KernelNode& node) {
+void ConnectionState::record_node(const KernelNode& node) {
   fields_->max_node_id = std::max(fields_->max_node_id, node.id);
   if (NodeRecord* const record = nodes_.insert_record({.id = node.id, .inode = node.inode})) {
     record->inode = node.inode;
     record->is_shared = node.permissions.has_raised_link_count();
-    set_name(*record, node.get_entry_name());
+    if (record->lookup_count == 0) {  // Without a reply, the next process erases the record.
+      record->dentry.copy_from_node(node);
+    } else {
+      dentry_log_.change_record(record->dentry, node);
+    }
   }
 }
 

@@ -14,6 +14,8 @@
 #include "fuse/nodes/mount_root.h"
 #include "fuse/nodes/node_table.h"
 #include "fuse/protocol/kernel_protocol.h"
+#include "fuse/restart/call_table.h"
+#include "fuse/restart/dentry_log.h"
 #include "fuse/restart/listing_table.h"
 #include "fuse/restart/message_store.h"
 #include "fuse/restart/shared_table.h"
@@ -36,8 +38,7 @@ struct NodeRecord {
   // The IDs of the last requests that have raised and lowered lookup_count.
   uint64_t last_lookup_id = 0;
   uint64_t last_forget_id = 0;
-  NodeId parent = 0;  // As in KernelNode.
-  std::array<char, NAME_MAX + 1> name{};
+  DentryRecord dentry;
 
   NodeId get_key() const { return id; }
 };
@@ -114,8 +115,8 @@ class ConnectionState {
   // Whether `request` is the GETATTR with which `open` follows a CREATE.
   bool is_end_of_open(const fuse_in_header& request);
 
-  // Follows the creation of `node`, and each change of its name or inode.
-  void record_name(const KernelNode& node);
+  // Follows the creation of `node`, and each change of its dentry or inode.
+  void record_node(const KernelNode& node);
   void record_cached_directory(NodeId node);
   void record_removed_directory(NodeId node);
   void record_append_offsets(NodeId node, SizeBounds offsets);
@@ -139,6 +140,8 @@ class ConnectionState {
   NodeId get_max_node_id() const { return fields_->max_node_id; }
   const SharedTable<NodeRecord>& get_nodes() const { return nodes_; }
   const SharedTable<HandleRecord>& get_handles() const { return handles_; }
+  CallTable& get_calls() { return calls_; }
+  DentryLog& get_dentry_log() { return dentry_log_; }
   ListingTable& get_listings() { return listings_; }
 
  private:
@@ -146,6 +149,7 @@ class ConnectionState {
     std::array<char, PATH_MAX> mount_point;
     dev_t device_number;
     NodeId max_node_id;
+    uint64_t replying_request_id;  // Of the reply that is being sent, or 0.
     std::array<uint8_t, 256> init_request;
     size_t init_request_bytes;
     bool has_write_buffering;
@@ -158,6 +162,8 @@ class ConnectionState {
   void record_forget(uint64_t request_id, const fuse_forget_one& item);
   void record_reply(RequestRecord& request, ByteSpan reply_body);
   void undo_reply(RequestRecord& request);
+  // Leaves the calls and the dentries as they were at the last reply that the kernel has accepted.
+  void recover_last_reply(int device);
 
   Fields* fields_;
   SharedTable<NodeRecord> nodes_;
@@ -165,6 +171,8 @@ class ConnectionState {
   SharedPool<RequestRecord> requests_;
   std::shared_ptr<MessageStore> messages_;
   ListingTable listings_;
+  CallTable calls_;
+  DentryLog dentry_log_;
   bool has_recovered_ = false;
 };
 

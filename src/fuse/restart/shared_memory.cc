@@ -15,7 +15,7 @@
 namespace tandemfs {
 namespace {
 
-constexpr size_t kFileBytes = size_t{3} << 29;
+constexpr size_t kFileBytes = size_t{2} << 30;
 
 }  // namespace
 

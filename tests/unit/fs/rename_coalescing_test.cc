@@ -80,6 +80,27 @@ TEST_F(RenameCoalescingTest, CoalescedFilesAreFreed) {
   EXPECT_EQ(report.orphan_count, 0);
 }
 
+TEST_F(RenameCoalescingTest, RenameThatExpectsAnotherTargetIsNotCoalesced) {
+  source = create_directory(0, root, "tmp");
+  target = create_directory(0, root, "new");
+  const auto rename_in_vain = [this](FileSystem& file_system) -> Task<> {
+    for (int round = 0; finished_count < kNodeCount; ++round) {
+      const std::string name = fmt::format("refused.{}", round);
+      (co_await file_system.create(caller, source, name, {S_IFREG | 0644})).value();
+      const Result<RenameResult> result = co_await file_system.rename(
+          caller, source, name, target, "name", RenameMode::kReplace, /*expected_target=*/root);
+      EXPECT_EQ(result ? 0 : result.error().code, ESTALE);
+    }
+    ++finished_count;
+  };
+  cluster.spawn_client(0, rename_in_vain(get_node(0)));
+  for (uint32_t node = 0; node < kNodeCount; ++node) {
+    cluster.spawn_client(node, rename_files(node, /*has_second_links=*/false));
+  }
+  ASSERT_TRUE(simulator.run_until([this] { return finished_count > kNodeCount; }));
+  EXPECT_GT(coalesced_count, 0);
+}
+
 TEST_F(RenameCoalescingTest, RenamesWithinOneDirectoryAreCoalesced) {
   source = target = create_directory(0, root, "new");
   run_race();
