@@ -9,15 +9,16 @@
 | Question | Choice | Rejected, not built |
 | --- | --- | --- |
 | Small files | Batches of puts with their attributes, so a file takes one transaction and shares its flush | More threads on system calls: the kernel serializes the creations of one directory |
-| Sparse, special and large files | A temporary name that is derived from the final one, so the next run removes a leftover | Holes in the request: such files are rare in mail |
+| Sparse, special and large files | A temporary name | Holes in the request: such files are rare in mail |
 | The unit of work | The next 128 names of a directory, on a stack | A whole directory: one of 2 million entries would have one thread |
-| What has changed | The status, and the copy's change time, which alone shows a new extended attribute | A state file: it would have 300 million entries, and nodes would have to share it |
-| Hard links | One more name in a directory of the destination, keyed by the source's inode number, size and change time | A table in memory: it has no bound, and is lost to later runs and other nodes |
+| What has changed, and hard links | See [the comparison](import-comparison.md) | |
 | Several nodes | Each walks all directories, and copies the files of those whose path has its hash | By file name: all nodes would contend for every directory |
 
 Users own the directories of both trees, and the import runs as root. So every entry is opened with `O_PATH | O_NOFOLLOW`, and used only through that descriptor.
 
 ## Counts
+
+The repeated runs here compared no content.
 
 `bench/import` with 40,000 messages of 15 kB on average in 200 Maildirs, on one node of an overloaded machine: 5,961 files a second, 2.7 s for a repeated run, and 7.3 s for the verification.
 With 400 Maildirs, a file took 1.17 commits, 0.31 durable writes and 148 µs of CPU time in all daemons. The node's one thread has no hot spot above 15%, which is copying of bodies.

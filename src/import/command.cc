@@ -44,6 +44,7 @@ int run_command(const Arguments& arguments) {
     fmt::print(stderr, "import: {}\n", status.error().to_string());
     return 1;
   }
+  progress.print_omitted_xattrs();
   fmt::print("{}\n", progress.format_summary(arguments.options.is_verification));
   return progress.error_count == 0 ? 0 : 1;
 }

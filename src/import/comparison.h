@@ -4,11 +4,14 @@
 
 namespace tandemfs::tree_import {
 
-// Whether `copy` is the result of an import since the last change of `source`. Only the change time
-// shows a new extended attribute.
-bool is_current_copy(const struct stat& source, const struct stat& copy);
-
-// Fails with a message that names the first difference, in the metadata or the content.
+// Fails with a message that names the first difference, in the metadata or the content. It is the
+// only evidence that a copy is current. No time shows that: the source can change between its read
+// and the put, the two clocks differ, and each link or removal raises the copy's change time.
 Status compare_entries(const Entry& source, const Entry& copy);
+
+inline constexpr std::string_view kForeignLinkProperty = "a hard link that the source lacks";
+
+// Fails unless `is_equal`, with a message that the copy has `property`.
+Status require_equal(bool is_equal, std::string_view property);
 
 }  // namespace tandemfs::tree_import

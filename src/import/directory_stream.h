@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -19,13 +20,25 @@ struct ListedName {
 class DirectoryStream {
  public:
   static Result<std::unique_ptr<DirectoryStream>> open(const Entry& directory) {
-    FileDescriptor file(
-        openat(directory.get_descriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    TRY(check_call(file.get(), "opendir"));
+    Entry file = TRY(directory.reopen_for_reading().map_error(
+        [](const Error& error) { return make_system_error(error.code, "opendir").value(); }));
     auto stream = std::make_unique<DirectoryStream>();
-    stream->stream_.reset(fdopendir(file.get()));
-    TRY(check_call(stream->stream_ ? file.release() : -1, "opendir"));
+    stream->stream_.reset(fdopendir(file.get_descriptor()));
+    TRY(check_call(stream->stream_ ? file.release_descriptor() : -1, "opendir"));
     return stream;
+  }
+
+  // Calls `visit` with each remaining name, until that fails.
+  Status visit_names(const std::function<Status(const ListedName&)>& visit) {
+    constexpr size_t kBatchNameCount = 1024;
+    for (size_t count = kBatchNameCount; count == kBatchNameCount;) {
+      const std::vector<ListedName> names = TRY(read_names(kBatchNameCount));
+      for (const ListedName& listed : names) {
+        TRY(visit(listed));
+      }
+      count = names.size();
+    }
+    return {};
   }
 
   // Returns fewer than `max_count` names only at the end. Omits "." and "..".

@@ -9,6 +9,11 @@
 
 namespace tandemfs::tree_import {
 
+bool is_portable_xattr(std::string_view name) {
+  return name.starts_with("user.") || name.starts_with("trusted.") ||
+         name.starts_with("security.") || name == kAccessAclName || name == kDefaultAclName;
+}
+
 Status check_call(ssize_t return_value, std::string_view call) {
   return return_value >= 0 ? Status() : make_system_error(errno, call);
 }
@@ -33,21 +38,41 @@ std::string Entry::get_descriptor_path() const {
   return fmt::format("/proc/self/fd/{}", file_.get());
 }
 
-Result<Xattrs> Entry::read_xattrs() const {
-  const std::string path = get_descriptor_path();
-  thread_local std::vector<char> names(XATTR_LIST_MAX);
-  thread_local std::vector<char> value(XATTR_SIZE_MAX);
-  const ssize_t list_bytes = listxattr(path.c_str(), names.data(), names.size());
+Result<Entry> Entry::reopen_for_reading() const {
+  Result<Entry> file = reopen(O_RDONLY | O_NOATIME);
+  // The flag needs the owner or CAP_FOWNER.
+  return file || file.error().code != EPERM ? std::move(file) : reopen(O_RDONLY);
+}
+
+Result<std::vector<std::string>> Entry::list_xattrs() const {
+  thread_local std::vector<char> list(XATTR_LIST_MAX);
+  std::vector<std::string> names;
+  const ssize_t list_bytes = listxattr(get_descriptor_path().c_str(), list.data(), list.size());
   if (list_bytes < 0 && errno == EOPNOTSUPP) {
-    return Xattrs();
+    return names;
   }
   TRY(check_call(list_bytes, "listxattr"));
-  Xattrs xattrs;
-  for (const char* name = names.data(); name < names.data() + list_bytes;
+  for (const char* name = list.data(); name < list.data() + list_bytes;
        name += std::strlen(name) + 1) {
-    const ssize_t value_bytes = getxattr(path.c_str(), name, value.data(), value.size());
-    TRY(check_call(value_bytes, "getxattr"));
-    xattrs[name].assign(value.data(), value_bytes);
+    names.emplace_back(name);
+  }
+  return names;
+}
+
+Result<std::string> Entry::read_xattr(const std::string& name) const {
+  thread_local std::vector<char> value(XATTR_SIZE_MAX);
+  const ssize_t value_bytes =
+      getxattr(get_descriptor_path().c_str(), name.c_str(), value.data(), value.size());
+  TRY(check_call(value_bytes, "getxattr"));
+  return std::string(value.data(), value_bytes);
+}
+
+Result<Xattrs> Entry::read_xattrs() const {
+  Xattrs xattrs;
+  for (const std::string& name : TRY(list_xattrs())) {
+    if (is_portable_xattr(name)) {
+      xattrs[name] = TRY(read_xattr(name));
+    }
   }
   return xattrs;
 }
@@ -80,6 +105,32 @@ Result<bool> Entry::has_holes() const {
   return offset < status_.st_size;
 }
 
+Result<DataRange> Entry::find_data(uint64_t offset) const {
+  const auto size = static_cast<uint64_t>(status_.st_size);
+  const off_t start = lseek(file_.get(), static_cast<off_t>(offset), SEEK_DATA);
+  if (start < 0 && errno == ENXIO) {
+    return DataRange{size, size};
+  }
+  TRY(check_call(start, "lseek"));
+  const off_t end = lseek(file_.get(), start, SEEK_HOLE);
+  TRY(check_call(end, "lseek"));
+  return DataRange{std::min<uint64_t>(start, size), std::min<uint64_t>(end, size)};
+}
+
+Status Entry::require_unchanged_content() const {
+  struct stat status{};
+  TRY(check_call(fstat(file_.get(), &status), "fstat"));
+  return has_equal_status(status_, status)
+             ? Status()
+             : make_error(EAGAIN, "the file has changed during the copy");
+}
+
+Status Entry::add_link(int directory, const std::string& name) const {
+  return check_call(
+      linkat(AT_FDCWD, get_descriptor_path().c_str(), directory, name.c_str(), AT_SYMLINK_FOLLOW),
+      "link");
+}
+
 // A change of the owner clears set-ID bits and capabilities, so it comes first.
 Status Entry::copy_metadata(const Entry& source) const {
   const std::string path = get_descriptor_path();
@@ -90,9 +141,10 @@ Status Entry::copy_metadata(const Entry& source) const {
   const Xattrs xattrs = TRY(source.read_xattrs());
   const Xattrs old_xattrs = TRY(read_xattrs());
   for (const auto& [name, value] : old_xattrs) {
-    if (!xattrs.contains(name)) {
-      TRY(check_call(removexattr(path.c_str(), name.c_str()),
-                     fmt::format("removexattr {:?}", name)));
+    // Another share can finish the same directory.
+    if (!xattrs.contains(name) && removexattr(path.c_str(), name.c_str()) != 0 &&
+        errno != ENODATA) {
+      return make_system_error(errno, fmt::format("removexattr {:?}", name));
     }
   }
   for (const auto& [name, value] : xattrs) {

@@ -2,7 +2,25 @@
 
 #include <fmt/format.h>
 
+#include "import/directory_stream.h"
+
 namespace tandemfs::tree_import {
+namespace {
+
+// Fails if `stop` is requested. The import itself reports the errors of entries.
+Status count_entries_below(const std::stop_token& stop, int parent, const std::string& name,
+                           std::atomic<uint64_t>& count) {
+  const Entry directory = TRY(Entry::open(parent, name, O_PATH | O_DIRECTORY));
+  return TRY(DirectoryStream::open(directory))->visit_names([&](const ListedName& listed) {
+    ++count;
+    if (listed.type == DT_DIR || listed.type == DT_UNKNOWN) {
+      std::ignore = count_entries_below(stop, directory.get_descriptor(), listed.name, count);
+    }
+    return stop.stop_requested() ? make_error(ECANCELED) : Status();
+  });
+}
+
+}  // namespace
 
 bool Progress::report_status(const std::filesystem::path& path, const Status& status) {
   if (!status) {
@@ -12,15 +30,23 @@ bool Progress::report_status(const std::filesystem::path& path, const Status& st
   return status.has_value();
 }
 
-// The import itself reports the errors.
 void Progress::count_entries(const std::stop_token& stop, const std::filesystem::path& source) {
-  std::error_code error;
-  std::filesystem::recursive_directory_iterator entry(
-      source, std::filesystem::directory_options::skip_permission_denied, error);
-  for (; !error && entry != end(entry) && !stop.stop_requested(); entry.increment(error)) {
-    ++total_count_;
+  is_total_final_ = count_entries_below(stop, AT_FDCWD, source / ".", total_count_).has_value();
+}
+
+void Progress::count_omitted_xattr(const std::string& name) {
+  const std::lock_guard lock(omission_mutex_);
+  ++omission_counts_[name];
+}
+
+void Progress::print_omitted_xattrs() {
+  const std::lock_guard lock(omission_mutex_);
+  for (const auto& [name, count] : omission_counts_) {
+    fmt::print(stderr,
+               "import: omitted the attribute {:?} of {} entries, which only the source's "
+               "filesystem supports\n",
+               name, count);
   }
-  is_total_final_ = !error;
 }
 
 double Progress::get_elapsed_seconds() const {

@@ -5,6 +5,8 @@
 #include <atomic>
 #include <chrono>
 #include <filesystem>
+#include <map>
+#include <mutex>
 #include <stop_token>
 
 #include "base/result.h"
@@ -18,6 +20,8 @@ class Progress {
   bool report_status(const std::filesystem::path& path, const Status& status);
   // Walks `source` for the estimate of the time left.
   void count_entries(const std::stop_token& stop, const std::filesystem::path& source);
+  void count_omitted_xattr(const std::string& name);
+  void print_omitted_xattrs();
   std::string format_progress() const;
   std::string format_summary(bool is_verification) const;
 
@@ -33,6 +37,8 @@ class Progress {
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   std::atomic<uint64_t> total_count_;
   std::atomic<bool> is_total_final_;
+  std::mutex omission_mutex_;
+  std::map<std::string, uint64_t> omission_counts_;  // By the attribute's name.
 };
 
 }  // namespace tandemfs::tree_import

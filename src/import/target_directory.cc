@@ -3,16 +3,41 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <charconv>
 #include <cstdio>
 #include <random>
 
 #include "base/checksum.h"
+#include "import/directory_stream.h"
 
 namespace tandemfs::tree_import {
 namespace {
 
 constexpr uint64_t kMaxLoadedBytes = 4 * kMebibyte;
 constexpr uint64_t kCopyBufferBytes = kMebibyte;
+constexpr std::string_view kTemporaryPrefix = ".tandemfs-import-";
+// Each overlapping run removes the temporary files of a directory once.
+constexpr int kMaxInstallAttemptCount = 4;
+
+// The checksum shows that an import has created the name.
+std::string make_temporary_name(uint64_t id) {
+  return fmt::format("{}{:016x}-{:016x}", kTemporaryPrefix, id,
+                     compute_checksum(get_struct_bytes(id), 0));
+}
+
+bool is_temporary_name(std::string_view name) {
+  if (!name.starts_with(kTemporaryPrefix)) {
+    return false;
+  }
+  uint64_t id = 0;
+  std::from_chars(name.data() + kTemporaryPrefix.size(), name.data() + name.size(), id, 16);
+  return name == make_temporary_name(id);
+}
+
+uint64_t generate_temporary_id() {
+  thread_local std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
 
 Status copy_range(const Entry& source, const Entry& copy, uint64_t offset, uint64_t end_offset) {
   while (offset < end_offset) {
@@ -31,16 +56,11 @@ Status copy_range(const Entry& source, const Entry& copy, uint64_t offset, uint6
 
 Status copy_content(const Entry& source, const Entry& copy) {
   const off_t size = source.get_status().st_size;
-  for (off_t offset = 0; offset < size;) {
-    const off_t start = lseek(source.get_descriptor(), offset, SEEK_DATA);
-    if (start < 0 && errno == ENXIO) {
-      break;
-    }
-    TRY(check_call(start, "lseek"));
-    offset = lseek(source.get_descriptor(), start, SEEK_HOLE);
-    TRY(check_call(offset, "lseek"));
-    TRY(copy_range(source, copy, start, std::min(offset, size)));
+  for (DataRange data; std::cmp_less(data.end, size);) {
+    data = TRY(source.find_data(data.end));
+    TRY(copy_range(source, copy, data.start, data.end));
   }
+  TRY(source.require_unchanged_content());
   return check_call(ftruncate(copy.get_descriptor(), size), "ftruncate");
 }
 
@@ -50,7 +70,7 @@ Result<std::optional<LoadedFile>> load_file(const Entry& source, const std::stri
   if (source.get_type() != S_IFREG) {
     return std::nullopt;
   }
-  const Entry file = TRY(source.reopen(O_RDONLY));
+  const Entry file = TRY(source.reopen_for_reading());
   const auto size = static_cast<uint64_t>(file.get_status().st_size);
   if (size > kMaxLoadedBytes || TRY(file.has_holes())) {
     return std::nullopt;
@@ -58,6 +78,7 @@ Result<std::optional<LoadedFile>> load_file(const Entry& source, const std::stri
   LoadedFile loaded{name, file.get_status()};
   loaded.xattrs = TRY(file.read_xattrs());
   loaded.content = TRY(file.read_range(0, size));
+  TRY(file.require_unchanged_content());
   return loaded;
 }
 
@@ -67,19 +88,11 @@ Result<TargetDirectory> TargetDirectory::open(Entry directory, bool may_have_def
   return TargetDirectory(std::move(directory), std::move(channel), may_have_default_acl);
 }
 
-Result<std::optional<struct stat>> TargetDirectory::find_status(const std::string& name) const {
-  struct stat status{};
-  const int return_value =
-      fstatat(directory_.get_descriptor(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW);
-  if (return_value != 0 && errno == ENOENT) {
-    return std::nullopt;
-  }
-  TRY(check_call(return_value, "stat of the copy"));
-  return status;
+Result<Entry> TargetDirectory::open_entry(const std::string& name) const {
+  return Entry::open(directory_.get_descriptor(), name, O_PATH);
 }
 
-std::vector<Status> TargetDirectory::put_files(std::span<LoadedFile> files,
-                                               bool may_replace) const {
+std::vector<Status> TargetDirectory::put_files(std::span<LoadedFile> files) const {
   std::vector<std::vector<tandemfs_xattr>> xattrs(files.size());
   std::vector<tandemfs_attributes> attributes(files.size());
   std::vector<tandemfs_operation> puts;
@@ -98,7 +111,6 @@ std::vector<Status> TargetDirectory::put_files(std::span<LoadedFile> files,
                     .data = file.content.data(),
                     .size = file.content.size(),
                     .mode = file.status.st_mode,
-                    .flags = may_replace ? 0U : TANDEMFS_NOREPLACE,
                     .attributes = &attributes[index]});
   }
   tandemfs_run_batch(channel_.get(), puts.data(), puts.size());
@@ -110,26 +122,37 @@ std::vector<Status> TargetDirectory::put_files(std::span<LoadedFile> files,
   return results;
 }
 
-// The next run removes the temporary file of an interrupted one, since it derives the same name.
-// Several processes can race for a name that none may replace.
+// Each attempt has a name of its own, so it can rename only the file that it has itself completed.
 Status TargetDirectory::install_entry(
-    const std::string& name, bool may_replace,
-    const std::function<Status(const std::string&)>& create) const {
+    const std::string& name, const std::function<Status(const std::string&)>& create) const {
   const int directory = directory_.get_descriptor();
-  const uint64_t seed = may_replace ? 0 : std::random_device()();
-  const std::string temporary_name =
-      fmt::format(".tandemfs-import-{:016x}", compute_checksum(as_byte_span(name), seed));
-  unlinkat(directory, temporary_name.c_str(), 0);
-  Status status = create(temporary_name);
-  if (status) {
-    status = check_call(renameat2(directory, temporary_name.c_str(), directory, name.c_str(),
-                                  may_replace ? 0 : RENAME_NOREPLACE),
-                        "rename");
-  }
-  if (!status) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const std::string temporary_name = make_temporary_name(generate_temporary_id());
+    Status status = create(temporary_name);
+    if (status) {
+      status = check_call(renameat(directory, temporary_name.c_str(), directory, name.c_str()),
+                          "rename");
+    }
+    // A rename between two names of one file also leaves it.
     unlinkat(directory, temporary_name.c_str(), 0);
+    const bool may_be_removed =
+        !status && (status.error().code == ENOENT || status.error().code == ESTALE);
+    if (!may_be_removed || attempt_count == kMaxInstallAttemptCount) {
+      return status;
+    }
   }
-  return status;
+}
+
+Status TargetDirectory::remove_temporary_files(const Entry& source) const {
+  return TRY(DirectoryStream::open(directory_))->visit_names([&](const ListedName& listed) {
+    const char* const name = listed.name.c_str();
+    if (!is_temporary_name(name) ||
+        faccessat(source.get_descriptor(), name, F_OK, AT_SYMLINK_NOFOLLOW) == 0) {
+      return Status();
+    }
+    const int return_value = unlinkat(directory_.get_descriptor(), name, 0);
+    return check_call(errno == ENOENT ? 0 : return_value, "unlink of a temporary file");
+  });
 }
 
 Result<Entry> TargetDirectory::create_special_file(const Entry& source,
@@ -151,13 +174,12 @@ Result<Entry> TargetDirectory::create_special_file(const Entry& source,
   return copy;
 }
 
-Status TargetDirectory::copy_entry(const Entry& source, const std::string& name,
-                                   bool may_replace) const {
-  return install_entry(name, may_replace, [&](const std::string& temporary_name) -> Status {
+Status TargetDirectory::copy_entry(const Entry& source, const std::string& name) const {
+  return install_entry(name, [&](const std::string& temporary_name) -> Status {
     if (source.get_type() != S_IFREG) {
       return TRY(create_special_file(source, temporary_name)).copy_metadata(source);
     }
-    const Entry file = TRY(source.reopen(O_RDONLY));
+    const Entry file = TRY(source.reopen_for_reading());
     const Entry copy = TRY(Entry::open(directory_.get_descriptor(), temporary_name,
                                        O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
     TRY(copy_content(file, copy));
@@ -166,13 +188,10 @@ Status TargetDirectory::copy_entry(const Entry& source, const std::string& name,
   });
 }
 
-Status TargetDirectory::link_entry(const TargetDirectory& source, const std::string& source_name,
-                                   const std::string& name) const {
-  return install_entry(name, /*may_replace=*/true, [&](const std::string& temporary_name) {
-    return check_call(linkat(source.directory_.get_descriptor(), source_name.c_str(),
-                             directory_.get_descriptor(), temporary_name.c_str(), 0),
-                      "link");
-  });
+Status TargetDirectory::link_entry(const Entry& copy, const std::string& name) const {
+  const auto add_link = std::bind_front(&Entry::add_link, &copy, directory_.get_descriptor());
+  const Status status = add_link(name);
+  return status || status.error().code != EEXIST ? status : install_entry(name, add_link);
 }
 
 }  // namespace tandemfs::tree_import

@@ -29,15 +29,16 @@ class TargetDirectory {
   static Result<TargetDirectory> open(Entry directory, bool may_have_default_acl);
 
   const Entry& get_entry() const { return directory_; }
-  // Returns nullopt if `name` is absent.
-  Result<std::optional<struct stat>> find_status(const std::string& name) const;
+  // With O_PATH.
+  Result<Entry> open_entry(const std::string& name) const;
 
-  // Without `may_replace`, these two fail with EEXIST if the name exists.
-  std::vector<Status> put_files(std::span<LoadedFile> files, bool may_replace) const;
-  Status copy_entry(const Entry& source, const std::string& name, bool may_replace) const;
+  // These three replace any entry but a directory.
+  std::vector<Status> put_files(std::span<LoadedFile> files) const;
+  Status copy_entry(const Entry& source, const std::string& name) const;
+  Status link_entry(const Entry& copy, const std::string& name) const;
 
-  Status link_entry(const TargetDirectory& source, const std::string& source_name,
-                    const std::string& name) const;
+  // Removes the temporary files of any import, unless the directory `source` has the same name.
+  Status remove_temporary_files(const Entry& source) const;
 
  private:
   using Channel = std::unique_ptr<tandemfs_channel, void (*)(tandemfs_channel*)>;
@@ -47,8 +48,8 @@ class TargetDirectory {
         channel_(std::move(channel)),
         may_have_default_acl_(may_have_default_acl) {}
 
-  // Calls `create` with a temporary name, and renames its file to `name`.
-  Status install_entry(const std::string& name, bool may_replace,
+  // Calls `create` with a temporary name, and renames its file to `name`. It may do so again.
+  Status install_entry(const std::string& name,
                        const std::function<Status(const std::string&)>& create) const;
   Result<Entry> create_special_file(const Entry& source, const std::string& name) const;
 

@@ -8,7 +8,8 @@
 #include "base/checksum.h"
 #include "import/comparison.h"
 #include "import/directory_stream.h"
-#include "import/link_store.h"
+#include "import/foreign_xattrs.h"
+#include "import/link_table.h"
 
 namespace tandemfs::tree_import {
 namespace {
@@ -25,11 +26,9 @@ struct Directory {
   Entry source;
   TargetDirectory target;
   std::unique_ptr<DirectoryStream> stream;
-  // The hash of the path at which the walk entered the filesystem of `source`. The device number
-  // differs among the machines that mount one source.
-  uint64_t filesystem_id = 0;
   bool is_own_share = false;
-  bool is_new = false;  // This run has created the target.
+  bool is_new = false;                         // This run has created the target.
+  std::atomic<bool> has_changed_link = false;  // By this process, which may be another share's.
 };
 
 struct Job {
@@ -40,7 +39,7 @@ struct Job {
 class TreeWalk {
  public:
   TreeWalk(const ImportOptions& options, Progress& progress, const Entry& destination)
-      : options_(options), progress_(progress), link_store_(destination) {}
+      : options_(options), progress_(progress), links_(destination) {}
 
   Status run_jobs(Entry source, Entry destination) {
     jobs_.push_back({TRY(open_directory(nullptr, ".", std::move(source), std::move(destination),
@@ -108,32 +107,36 @@ class TreeWalk {
                                                     const fs::path& path, Entry source,
                                                     Entry target, bool is_new) {
     auto stream = TRY(DirectoryStream::open(source));
-    const uint64_t path_hash = compute_checksum(as_byte_span(path.native()), 0);
-    const uint64_t filesystem_id =
-        parent && parent->source.get_status().st_dev == source.get_status().st_dev
-            ? parent->filesystem_id
-            : path_hash;
-    const bool is_own_share = path_hash % options_.share_count == options_.share_index;
-    const bool has_default_acl =
-        is_own_share && TRY(target.read_xattrs()).contains(kDefaultAclName);
+    const bool is_own_share = is_in_own_share(compute_checksum(as_byte_span(path.native()), 0));
+    // Another process can give the target the source's default ACL at any time.
+    const bool may_have_default_acl = TRY(source.read_xattrs()).contains(kDefaultAclName) ||
+                                      TRY(target.read_xattrs()).contains(kDefaultAclName);
     TargetDirectory target_directory =
-        TRY(TargetDirectory::open(std::move(target), has_default_acl));
+        TRY(TargetDirectory::open(std::move(target), may_have_default_acl));
+    if (is_own_share) {
+      progress_.report_status(path, report_foreign_xattrs(source, progress_));
+    }
+    if (is_own_share && !is_new && !options_.is_verification) {
+      progress_.report_status(path, target_directory.remove_temporary_files(source));
+    }
     const auto finish_and_delete = [this](Directory* directory) {
       progress_.report_status(directory->path, finish_directory(*directory));
       delete directory;
     };
     return std::shared_ptr<Directory>(
         new Directory{std::move(parent), path, std::move(source), std::move(target_directory),
-                      std::move(stream), filesystem_id, is_own_share, is_new},
+                      std::move(stream), is_own_share, is_new},
         finish_and_delete);
   }
 
+  bool is_in_own_share(uint64_t hash) const {
+    return hash % options_.share_count == options_.share_index;
+  }
+
+  // Each process that has changed the directory restores its time, so the last one does.
   Status finish_directory(const Directory& directory) const {
-    if (!directory.is_own_share) {
+    if (!directory.is_own_share && !directory.has_changed_link) {
       return {};
-    }
-    if (!directory.parent && !options_.is_verification && options_.share_count == 1) {
-      TRY(link_store_.remove_directory());
     }
     const Entry target = TRY(directory.target.get_entry().reopen(O_PATH));
     Status comparison =
@@ -167,56 +170,64 @@ class TreeWalk {
   Status process_name(const std::shared_ptr<Directory>& directory, const ListedName& listed,
                       std::vector<LoadedFile>& batch) {
     const std::string& name = listed.name;
-    if (!directory->parent && name == LinkStore::kDirectoryName) {
-      return make_error(EEXIST, "the name is reserved");
-    }
-    if (listed.type != DT_DIR && listed.type != DT_UNKNOWN && !directory->is_own_share) {
-      return {};
-    }
     const Entry source = TRY(Entry::open(directory->source.get_descriptor(), name, O_PATH));
     if (source.get_type() == S_IFDIR) {
       add_job({directory, name});
       return {};
     }
-    if (!directory->is_own_share) {
+    const bool has_links = source.get_status().st_nlink > 1;
+    if (!(has_links ? is_in_own_share(hash_linked_file(source.get_status()))
+                    : directory->is_own_share)) {
       return {};
     }
-    if (!options_.is_verification) {
-      return import_file(*directory, source, name, batch);
+    TRY(has_links ? process_linked_file(*directory, source, name)
+                  : process_file(*directory, source, name, batch));
+    return report_foreign_xattrs(source, progress_);
+  }
+
+  Status process_linked_file(Directory& directory, const Entry& source, const std::string& name) {
+    const fs::path path = directory.path / name;
+    if (options_.is_verification) {
+      TRY(links_.verify_name(source, directory.target, path));
+      ++progress_.unchanged_count;
+      return {};
     }
-    TRY(compare_entries(
-        source, TRY(Entry::open(directory->target.get_entry().get_descriptor(), name, O_PATH))));
-    ++progress_.unchanged_count;
+    const Result<bool> is_changed = links_.import_name(source, directory.target, path);
+    if (is_changed.value_or(true)) {
+      directory.has_changed_link = true;
+    }
+    ++(TRY(is_changed) ? progress_.copied_count : progress_.unchanged_count);
     return {};
   }
 
-  Status import_file(const Directory& directory, const Entry& source, const std::string& name,
-                     std::vector<LoadedFile>& batch) {
-    const struct stat& status = source.get_status();
-    if (status.st_nlink > 1) {
-      const bool is_changed =
-          TRY(link_store_.import_name(source, directory.filesystem_id, directory.target, name));
-      ++(is_changed ? progress_.copied_count : progress_.unchanged_count);
-      return {};
-    }
-    if (!directory.is_new) {
-      if (const auto existing = TRY(directory.target.find_status(name));
-          existing && is_current_copy(status, *existing)) {
-        ++progress_.unchanged_count;
-        return {};
-      }
+  static Status compare_file(const Directory& directory, const Entry& source,
+                             const std::string& name) {
+    const Entry copy = TRY(directory.target.open_entry(name));
+    TRY(require_equal(S_ISDIR(copy.get_type()) || copy.get_status().st_nlink == 1,
+                      kForeignLinkProperty));
+    return compare_entries(source, copy);
+  }
+
+  // For a `source` with one name.
+  Status process_file(const Directory& directory, const Entry& source, const std::string& name,
+                      std::vector<LoadedFile>& batch) {
+    Status comparison =
+        directory.is_new ? make_error(ENOENT) : compare_file(directory, source, name);
+    if (comparison || options_.is_verification) {
+      progress_.unchanged_count += comparison ? 1 : 0;
+      return comparison;
     }
     if (std::optional<LoadedFile> file = TRY(load_file(source, name))) {
       batch.push_back(std::move(*file));
       return {};
     }
-    TRY(directory.target.copy_entry(source, name, /*may_replace=*/true));
-    record_copy(status);
+    TRY(directory.target.copy_entry(source, name));
+    record_copy(source.get_status());
     return {};
   }
 
   void put_batch(const Directory& directory, std::vector<LoadedFile> batch) {
-    const std::vector<Status> results = directory.target.put_files(batch, /*may_replace=*/true);
+    const std::vector<Status> results = directory.target.put_files(batch);
     for (size_t index = 0; index < batch.size(); ++index) {
       if (progress_.report_status(directory.path / batch[index].name, results[index])) {
         record_copy(batch[index].status);
@@ -231,7 +242,7 @@ class TreeWalk {
 
   const ImportOptions& options_;
   Progress& progress_;
-  LinkStore link_store_;
+  LinkTable links_;
   std::mutex mutex_;  // Guards the remaining members.
   std::condition_variable job_available_;
   std::vector<Job> jobs_;

@@ -16,7 +16,8 @@ struct ImportOptions {
   std::filesystem::path source;
   std::filesystem::path destination;
   uint32_t thread_count = 64;
-  // Each of `share_count` processes walks the whole tree, and takes the files of some directories.
+  // Each of `share_count` processes walks the whole tree, and takes the files of some directories
+  // and some of the files that have several names.
   uint32_t share_count = 1;
   uint32_t share_index = 0;
   bool is_verification = false;

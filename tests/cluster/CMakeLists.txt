@@ -16,7 +16,8 @@ set_source_files_properties(
   PROPERTIES COMPILE_DEFINITIONS
              TANDEMFS_COMPATIBILITY_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/compatibility")
 set_source_files_properties(
-  concurrent_rename_test.cc library_differential_test.cc rename_ioctl_test.cc
+  buffered_write_test.cc concurrent_rename_test.cc library_differential_test.cc
+  rename_ioctl_test.cc
   PROPERTIES COMPILE_DEFINITIONS TANDEMFS_PRELOAD_LIBRARY="$<TARGET_FILE:tandemfs-preload>")
 set_source_files_properties(
   backup_test.cc
@@ -35,3 +36,7 @@ set_source_files_properties(
   mount_point_test.cc
   PROPERTIES COMPILE_DEFINITIONS
              TANDEMFS_DEPLOYMENT_DOCUMENT="${PROJECT_SOURCE_DIR}/docs/deployment.md")
+set_source_files_properties(
+  import_test.cc
+  PROPERTIES COMPILE_DEFINITIONS
+             TANDEMFS_MIGRATION_DOCUMENT="${PROJECT_SOURCE_DIR}/docs/migration.md")
