@@ -3,9 +3,11 @@
 
 #include <sys/file.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "cluster/local_cluster.h"
+#include "cluster/preload_library.h"
 #include "library/tandemfs.h"
 
 namespace tandemfs {
@@ -93,6 +95,15 @@ TEST_F(BufferedWriteTest, NoWriteIsBufferedAfterACallThatNeedsDurability) {
                                       TANDEMFS_NOREPLACE)) == EEXIST
                    ? 0
                    : -1;
+      },
+      [](auto&, auto& path) {
+        const Path source = path.string() + ".new";
+        EXPECT_EQ(mknod(source.c_str(), S_IFREG, 0), 0);
+        return try_preloaded_rename(source, path, RENAME_NOREPLACE) == EEXIST ? 0 : -1;
+      },
+      [](auto& file, auto&) {
+        struct statfs statistics{};
+        return fstatfs(file.get(), &statistics);
       },
       [](auto& file, auto&) {
         const iovec part{const_cast<char*>("s"), 1};

@@ -60,6 +60,28 @@ TEST_F(WatchTest, ShowsTheChangesOfEachNode) {
   EXPECT_EQ(read_event(watch, 50), "");
 }
 
+TEST_F(WatchTest, RemovalOfTheDirectoryEndsTheWatch) {
+  for (const Path& directory : {local, remote}) {
+    for (const bool is_replaced : {false, true}) {
+      const Watch watch = open_watch(local);
+      skip_rescans(watch);
+      fs::create_directory(directory.parent_path() / "next");
+      if (!is_replaced) {
+        fs::remove(directory);
+      }
+      ASSERT_EQ(try_rename(directory.parent_path() / "next", directory), 0);
+      // A rescan of another cause can precede the error.
+      tandemfs_event event{};
+      int result = 0;
+      while ((result = tandemfs_read_event(watch.get(), &event, 20'000)) > 0) {
+        ASSERT_EQ(event.kind, TANDEMFS_RESCAN);
+      }
+      ASSERT_EQ(get_errno(result), ENOENT);
+      EXPECT_EQ(get_errno(tandemfs_read_event(watch.get(), &event, 0)), ENOENT);
+    }
+  }
+}
+
 TEST_F(WatchTest, CopyOfABusyDirectoryStaysRightThroughFaults) {
   const Watch watch = open_watch(local);
   std::atomic<bool> is_stopping = false;

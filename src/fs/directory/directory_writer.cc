@@ -96,4 +96,12 @@ Status set_directory_entry(const Directory& directory, HashedName name,
   return {};
 }
 
+void remove_directory_link(Transaction& transaction, Inode& directory) {
+  remove_link(transaction, directory);
+  transaction.run_after_commit(
+      [&session = transaction.get_session<DirectoryContext>(), id = directory.id] {
+        session.name_event_publisher.record_removal(id);
+      });
+}
+
 }  // namespace tandemfs

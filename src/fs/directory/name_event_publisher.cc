@@ -41,6 +41,13 @@ Task<> NameEventPublisher::handle_announcement(InodeId directory) {
   }
 }
 
+void NameEventPublisher::record_removal(InodeId directory) {
+  if (const auto entry = directories_.find(directory); entry != directories_.end()) {
+    entry->second->has_loss = true;
+    entry->second->state_changed.notify_all();
+  }
+}
+
 void NameEventPublisher::record_watched_change(InodeId directory, std::string_view name,
                                                bool is_addition) {
   const auto entry = directories_.find(directory);

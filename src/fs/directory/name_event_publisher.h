@@ -27,6 +27,10 @@ class NameEventPublisher {
     }
   }
 
+  // The same for the removal of `directory` itself. It counts as a loss, since each rescan checks
+  // that the directory exists.
+  void record_removal(InodeId directory);
+
  private:
   struct Batch {
     Bytes message = Bytes(sizeof(WatchMessageHeader));

@@ -40,4 +40,11 @@ Result<Inode> load_entry_target(Transaction& transaction, EntryTarget target, Lo
   return load_linked_inode(transaction, target.inode_address, target.is_directory(), mode);
 }
 
+tl::unexpected<Error> report_existing_name(Transaction& transaction, EntryTarget target) {
+  if (!target.is_directory()) {
+    TRY(load_entry_target(transaction, target, LockMode::kShared));
+  }
+  return make_error(EEXIST);
+}
+
 }  // namespace tandemfs

@@ -10,4 +10,7 @@ Result<Directory> open_parent(Transaction& transaction, const Credentials& calle
 
 Result<Inode> load_entry_target(Transaction& transaction, EntryTarget target, LockMode mode);
 
+// Returns EEXIST. For a call that no lookup may have preceded, it first ends the file's buffering.
+tl::unexpected<Error> report_existing_name(Transaction& transaction, EntryTarget target);
+
 }  // namespace tandemfs

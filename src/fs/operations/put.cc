@@ -117,9 +117,7 @@ Result<RenameResult> put_file(Transaction& transaction, const Credentials& calle
   std::optional<Inode> target;
   if (const auto entry = TRY(std::move(found))) {
     if (!request.may_replace) {
-      // As a lookup of the name does, this ends the buffering of its file.
-      TRY(load_entry_target(transaction, *entry, LockMode::kShared));
-      return make_error(EEXIST);
+      return report_existing_name(transaction, *entry);
     }
     target = TRY(load_entry_target(transaction, *entry, LockMode::kExclusive));
     TRY(check_removal_permission(caller, directory.inode, *target));

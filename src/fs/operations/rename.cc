@@ -202,7 +202,7 @@ Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& c
   }
   const auto target_entry = TRY(std::move(found_target));
   if (target_entry && request.mode == RenameMode::kNoReplace) {
-    return make_error(EEXIST);
+    return report_existing_name(transaction, *target_entry);
   }
   if (!target_entry && is_exchange) {
     return make_error(ENOENT);
@@ -237,7 +237,7 @@ Result<RenameResult> rename_entry(Transaction& transaction, const Credentials& c
     TRY(move_inode(caller, *target, from));
   } else if (target && target->id.is_directory) {
     TRY(require_empty_directory(Directory(transaction, *target)));
-    remove_link(transaction, *target);
+    remove_directory_link(transaction, *target);
   } else if (target) {
     TRY(remove_overwritten_file(to, target_name, *target, source));
   }

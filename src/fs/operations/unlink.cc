@@ -34,7 +34,7 @@ Status remove_name(Transaction& transaction, const Credentials& caller, InodeId 
   if (expected_inode && expected_inode != inode.id) {
     return make_error(ESTALE);
   }
-  remove_link(transaction, inode);
+  (is_directory ? remove_directory_link : remove_link)(transaction, inode);
   TRY(set_directory_entry(directory, hashed_name, std::nullopt, EntryChangeKind::kOther));
   TRY(record_directory_change(directory, is_directory ? -1 : 0));
   return {};

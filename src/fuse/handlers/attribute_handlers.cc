@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "fs/coherence/file_locks.h"
+#include "fs/data/write_buffers.h"
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/entry_replies.h"
 #include "fuse/handlers/execution_conflict.h"
@@ -143,6 +144,9 @@ Task<Status> read_link(MountContext& context, Request& request) {
 }
 
 Task<Status> get_statistics(MountContext& context, Request& request) {
+  // fstatfs ends the buffering of its file. The next write or close reports a loss.
+  std::ignore =
+      co_await context.file_system.get_write_buffers().finish_file(context.get_inode(request));
   const VolumeStatistics statistics = CO_TRY(co_await context.file_system.get_statistics());
   co_return request.reply_with_struct(convert_to_fuse_statistics(statistics));
 }
