@@ -48,7 +48,10 @@ Status check_delta_bases(const SimulatedDisk& disk, const Superblock& superblock
   if (!is_intact_record(*header, record)) {
     return {};  // It wraps.
   }
-  const auto body = decode_record_body(superblock, *header, record);
+  Superblock grown_superblock = superblock;
+  grown_superblock.chunk_count =
+      (disk.get_size() - superblock.chunks_offset) / superblock.chunk_bytes;
+  const auto body = decode_record_body(grown_superblock, *header, record);
   if (!body) {
     return make_error(EIO, fmt::format("the journal record at {:#x} is malformed", offset));
   }
