@@ -35,7 +35,7 @@ class ImageFile final : public OfflineImage {
     }
   }
 
-  Status initialize(ImageAccess access) {
+  Status initialize(ImageAccess access, bool restores_stamp) {
     const std::optional<OwnerRecord> owner = TRY(read_owner_record(*image_));
     if (!is_read_only(access)) {
       ownership_ = TRY(VolumeOwnership::acquire(*image_));
@@ -47,6 +47,9 @@ class ImageFile final : public OfflineImage {
     }
     if (access == ImageAccess::kSalvage && ownership_ && TRY(is_salvaged_without_loss(*image_))) {
       log_damage_ = "an interrupted repair has applied every write of the corrupt intent log";
+      return {};
+    }
+    if (restores_stamp && TRY(load_log_of_lost_stamp())) {
       return {};
     }
     Status status = (owner ? check_log_present(*image_) : Status()).and_then([this] {
@@ -137,6 +140,24 @@ class ImageFile final : public OfflineImage {
     return index_log();
   }
 
+  // Returns false if the image has its stamp, or no log.
+  Result<bool> load_log_of_lost_stamp() {
+    const std::filesystem::path log_path = get_log_path(image_->get_path());
+    if (!exists(log_path)) {
+      return false;
+    }
+    log_ = TRY(open_file(log_path, FileAccess::kReadOnly));
+    log_reader_ = TRY(LogReader::open(*log_, *image_, /*restores_stamp=*/true));
+    if (!log_reader_ || !log_reader_->get_restored_stamp()) {
+      log_reader_.reset();
+      log_.reset();
+      return false;
+    }
+    TRY(index_log());
+    log_damage_ = "the image's stamp was lost, and is restored from its intent log";
+    return true;
+  }
+
   Status load_damaged_log() {
     const std::filesystem::path log_path = get_log_path(image_->get_path());
     auto log = open_file(log_path, FileAccess::kReadOnly);
@@ -179,7 +200,9 @@ class ImageFile final : public OfflineImage {
   }
 
   Status apply_log() {
-    if (!log_damage_.empty()) {
+    if (log_reader_ && log_reader_->get_restored_stamp()) {
+      TRY(write_image_stamp(*image_, *log_reader_->get_restored_stamp(), Durability::kDurable));
+    } else if (!log_damage_.empty()) {
       TRY(salvage_image(*image_, log_reader_));
     }
     logged_sectors_.clear();
@@ -223,10 +246,10 @@ class ImageFile final : public OfflineImage {
 }  // namespace
 
 Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::path& path,
-                                                      ImageAccess access) {
+                                                      ImageAccess access, bool restores_stamp) {
   auto device = std::make_unique<ImageFile>(
       TRY(open_file(path, is_read_only(access) ? FileAccess::kReadOnly : FileAccess::kReadWrite)));
-  TRY(device->initialize(access));
+  TRY(device->initialize(access, restores_stamp));
   return device;
 }
 

@@ -19,7 +19,8 @@ enum class ImageAccess : uint8_t {
 
 class OfflineImage : public BlockDevice {
  public:
-  // Describes the damage that ImageAccess::kSalvage has accepted. Empty if there is none.
+  // Describes the damage that ImageAccess::kSalvage or `restores_stamp` has accepted. Empty if
+  // there is none.
   virtual const std::string& get_log_damage() const = 0;
   // Whether that damage may include committed writes.
   virtual bool has_lost_writes() const = 0;
@@ -35,8 +36,10 @@ class OfflineImage : public BlockDevice {
 // kExclusive owns the volume until the device is destroyed, and so also fails with EBUSY if another
 // host owns it. The first write, flush or discard applies the log. A device that is destroyed
 // before one leaves every byte of both files as it was. Writes skip the reserved area.
+// See LogReader::open for `restores_stamp`.
 Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::path& path,
-                                                      ImageAccess access);
+                                                      ImageAccess access,
+                                                      bool restores_stamp = false);
 
 // Makes this host the owner of the volume, as if its own block server had been killed. Returns once
 // the previous owner can no longer write or acknowledge anything. Fails with EBUSY unless that host

@@ -4,7 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "block/block_client.h"
-#include "block/storage/log_format.h"
+#include "block/storage/log_reader.h"
 #include "cli/image.h"
 #include "cli/settings.h"
 #include "cluster/local_cluster.h"
@@ -199,6 +199,37 @@ TEST_F(CrashedImageTest, LogOfAnotherStateIsNeverApplied) {
 TEST_F(CrashedImageTest, FlippedBitInTheStampLosesNothing) {
   flip_bit(image_path, kImageStampOffset);
   expect_all_messages();
+}
+
+TEST_F(CrashedImageTest, ZeroedStampLosesNothing) {
+  write_range(open_file(image_path, O_RDWR), kImageStampOffset, std::string(kSectorBytes, '\0'));
+  expect_server_and_fsck_refusals("--restore-stamp");
+  const ProcessResult result =
+      run_command(make_tandemfs_command({"fsck", "--repair", "--restore-stamp", image_path}));
+  EXPECT_EQ(result.exit_code, 1) << result.error_output;
+  EXPECT_THAT(result.output, HasSubstr("stamp was lost"));
+  expect_all_messages();
+}
+
+TEST_F(CrashedImageTest, ZeroedStartOfTheImageLosesNothing) {
+  write_range(open_file(image_path, O_RDWR), 0, std::string(kReservedAreaEnd, '\0'));
+  const ProcessResult result = run_command(make_tandemfs_command(
+      {"fsck", "--repair", "--restore-superblock", "--restore-stamp", image_path}));
+  EXPECT_EQ(result.exit_code, 1) << result.error_output;
+  run_checked_command(make_tandemfs_command({"restore", image_path}));
+  expect_all_messages();
+}
+
+TEST_F(CrashedImageTest, IntactStampOfAnotherLogIsNotRestored) {
+  const auto image = open_file(image_path, FileAccess::kReadWrite).value();
+  const ImageStamp stamp = read_image_stamp(*image).value();
+  ImageStamp other_stamp = stamp;
+  ++other_stamp.log_id;
+  ASSERT_TRUE(write_image_stamp(*image, other_stamp, Durability::kDurable));
+  const auto log = open_file(log_path, FileAccess::kReadOnly).value();
+  const auto reader = LogReader::open(*log, *image, /*restores_stamp=*/true);
+  EXPECT_EQ(reader ? 0 : reader.error().code, EXDEV);
+  ASSERT_TRUE(write_image_stamp(*image, stamp, Durability::kDurable));
 }
 
 TEST_F(CrashedImageTest, ZeroedLogHeaderLosesNothing) {

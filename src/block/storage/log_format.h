@@ -85,6 +85,11 @@ inline uint64_t compute_stamp_checksum(const ImageStamp& stamp) {
   return compute_checksum(get_struct_bytes(stamp).first(offsetof(ImageStamp, checksum)), 0);
 }
 
+// Whether `stamp` is corrupt or blank. An image that has never had a log has a blank one too.
+inline bool is_stamp_lost(const ImageStamp& stamp) {
+  return stamp.checksum == 0 ? stamp.log_id == 0 : stamp.checksum != compute_stamp_checksum(stamp);
+}
+
 // Corrects one wrong bit.
 inline Result<ImageStamp> read_image_stamp(File& image) {
   const auto stored = TRY(read_sector_struct<ImageStamp>(image, kImageStampOffset));

@@ -127,17 +127,31 @@ class GroupReader {
   Bytes corrected_bytes_;
 };
 
-tl::unexpected<Error> make_mismatch_error(const File& log, const File& image) {
+tl::unexpected<Error> make_mismatch_error(const File& log, const File& image,
+                                          const ImageStamp& stamp) {
   return make_error(
       EXDEV, fmt::format("the intent log {} belongs to another image than {}, or to an earlier or "
-                         "later state of it; restore that image, or move the log away to give up "
+                         "later state of it{} restore that image, or move the log away to give up "
                          "its writes",
-                         log.get_path().string(), image.get_path().string()));
+                         log.get_path().string(), image.get_path().string(),
+                         is_stamp_lost(stamp)
+                             ? ", or the image's stamp is damaged. If neither file has been "
+                               "replaced, run fsck --repair --restore-stamp. Otherwise"
+                             : ";"));
 }
 
-Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& image) {
+// The stamp of an image that has every write before the log's tail, and every streamed one.
+ImageStamp make_restored_stamp(const LogHeader& header) {
+  constexpr uint64_t kUnreachedSyncCount = uint64_t{1} << 62;
+  return {.log_id = header.log_id,
+          .tail_position = header.tail_position,
+          .run_id = header.run_ids[1],
+          .sync_count = kUnreachedSyncCount};
+}
+
+Result<bool> belongs_to_image(const LogHeader& header, const File& log, File& image,
+                              const ImageStamp& stamp) {
   if (header.version != kUnstampedLogVersion) {
-    const auto stamp = TRY(read_image_stamp(image));
     return stamp.log_id == header.log_id && stamp.tail_position >= header.tail_position &&
            (header.version >= kLinearLogVersion
                 ? std::ranges::count(header.run_ids, stamp.run_id) > 0
@@ -182,7 +196,7 @@ tl::unexpected<Error> make_log_damage_error(const std::filesystem::path& log_pat
                                          log_path.string(), damage));
 }
 
-Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
+Result<std::optional<LogReader>> LogReader::open(File& log, File& image, bool restores_stamp) {
   std::array<uint8_t, sizeof(LogHeader)> bytes{};
   if (log.get_size() > 0) {
     TRY(log.read(0, bytes));
@@ -207,8 +221,14 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
                                   log.get_path().string(), log.get_size(),
                                   header.area_bytes + kBlockBytes, header.tail_position));
   }
-  if (!TRY(belongs_to_image(header, log, image))) {
-    return make_mismatch_error(log, image);
+  const ImageStamp stored_stamp = TRY(read_image_stamp(image));
+  std::optional<ImageStamp> restored_stamp;
+  if (restores_stamp && is_stamp_lost(stored_stamp) && header.version >= kLinearLogVersion) {
+    restored_stamp = make_restored_stamp(header);
+  }
+  const ImageStamp stamp = restored_stamp.value_or(stored_stamp);
+  if (!TRY(belongs_to_image(header, log, image, stamp))) {
+    return make_mismatch_error(log, image, stamp);
   }
   if (header.image_bytes > image.get_size()) {
     return make_error(EXDEV,
@@ -219,7 +239,8 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image) {
   }
   header.image_bytes = image.get_size();  // It may have been extended since the log was created.
   LogReader reader(log, image, header);
-  TRY(reader.load_parity_slots(TRY(read_image_stamp(image))));
+  reader.restored_stamp_ = restored_stamp;
+  TRY(reader.load_parity_slots(stamp));
   return reader;
 }
 
@@ -386,7 +407,7 @@ Status LogReader::visit_group(uint64_t position, ByteSpan group, const ImageStam
     }
     if (record->length == kSyncCountFlag) {
       if (stamp.sync_count < record->image_offset) {
-        return make_mismatch_error(*log_, *image_);
+        return make_mismatch_error(*log_, *image_, stamp);
       }
       continue;
     }
@@ -414,7 +435,7 @@ Status LogReader::visit_group(uint64_t position, ByteSpan group, const ImageStam
 }
 
 Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
-  const auto stamp = TRY(read_image_stamp(*image_));
+  const ImageStamp stamp = restored_stamp_ ? *restored_stamp_ : TRY(read_image_stamp(*image_));
   uint64_t position = header_.tail_position;
   GroupReader group_reader(*this);
   if (!salvaged_positions_.empty()) {
@@ -444,7 +465,7 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
   }
   // A log that ends before the stamp would undo later writes.
   if (position < stamp.tail_position) {
-    return make_mismatch_error(*log_, *image_);
+    return make_mismatch_error(*log_, *image_, stamp);
   }
   if (const uint64_t durable_position = TRY(read_durable_position(stamp));
       position < durable_position) {

@@ -17,7 +17,8 @@ class LogReader {
  public:
   // Returns nullopt if the log was never initialized. Fails with EXDEV if it belongs to another
   // image, and with EUCLEAN if its header is invalid.
-  static Result<std::optional<LogReader>> open(File& log, File& image);
+  // With `restores_stamp`, an image whose stamp is lost counts as the log's own.
+  static Result<std::optional<LogReader>> open(File& log, File& image, bool restores_stamp = false);
 
   // For a log that is refused with EUCLEAN. The reader visits every intact group that the image
   // needs. Returns nullopt if there is none.
@@ -38,6 +39,8 @@ class LogReader {
   Result<uint64_t> scan_records(const RawVisitor& visit) const;
 
   const LogHeader& get_header() const { return header_; }
+  // The stamp that the image lacks, if `open` has restored it.
+  const std::optional<ImageStamp>& get_restored_stamp() const { return restored_stamp_; }
   // Whether open_damaged has found that a committed group is absent or corrupt.
   bool has_lost_groups() const { return has_lost_groups_; }
   // By position, the last groups that are invalid in the ring and that a parity slot has corrected,
@@ -66,6 +69,7 @@ class LogReader {
   File* image_;
   LogHeader header_;
   LogLayout layout_;
+  std::optional<ImageStamp> restored_stamp_;
   uint64_t latest_slot_position_ = 0;
   std::map<uint64_t, Bytes> reconstructed_groups_;
   std::vector<uint64_t> salvaged_positions_;  // Ascending. Empty except after open_damaged.
