@@ -22,6 +22,7 @@ struct Arguments {
   std::string image_path;
   bool should_repair = false;
   bool should_salvage_log = false;
+  bool should_restore_stamp = false;
   bool should_verify_data = false;
   RepairOptions options;
 };
@@ -46,7 +47,8 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
   const ImageAccess repair_access =
       arguments.should_salvage_log ? ImageAccess::kSalvage : ImageAccess::kExclusive;
   const auto device =
-      TRY(open_image_file(path, arguments.should_repair ? repair_access : ImageAccess::kReadOnly));
+      TRY(open_image_file(path, arguments.should_repair ? repair_access : ImageAccess::kReadOnly,
+                          arguments.should_restore_stamp));
   arguments.options.device_damage = device->get_log_damage();
   arguments.options.has_lost_writes = device->has_lost_writes();
   EventLoop loop(generate_cluster_key());
@@ -71,8 +73,10 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
 void print_damaged_files(const DataReport& report) {
   for (const auto& [address, damage] : report.damaged_files) {
     const std::string description =
-        fmt::format("inode {}, {} blocks, the first at offset {}", address / kSectorBytes,
-                    damage.block_count, damage.first_offset);
+        damage.block_count == 0
+            ? fmt::format("inode {}, {}", address / kSectorBytes, kLostDataDescription)
+            : fmt::format("inode {}, {} blocks, the first at offset {}", address / kSectorBytes,
+                          damage.block_count, damage.first_offset);
     for (const std::string& path : damage.paths) {
       fmt::print("damaged: {:?}: {}\n", path, description);
     }
@@ -135,6 +139,10 @@ void add_fsck_command(CLI::App& app, int& exit_code) {
   command
       .add_flag("--salvage-log", arguments->should_salvage_log,
                 "Apply what is intact of a corrupt or missing intent log, and give up the rest")
+      ->needs(repair);
+  command
+      .add_flag("--restore-stamp", arguments->should_restore_stamp,
+                "Apply the intent log beside an image whose stamp, which identifies it, is lost")
       ->needs(repair);
   command.footer(
       "Exit codes: 0 clean, 1 repaired, 4 inconsistent or damaged, 8 could not check or repair, 16 "

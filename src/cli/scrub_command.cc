@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/mounted_volume.h"
 #include "cli/units.h"
+#include "format/incarnation.h"
 #include "fs/allocation/region_table.h"
 #include "fsck/online/scrub.h"
 
@@ -142,8 +143,12 @@ Status run_scrub(const Arguments& arguments) {
                       fmt::format("{:?} is not the root of its volume", arguments.mount_point));
   }
   std::filesystem::create_directories(arguments.state_directory);
-  const Path state_path =
-      Path(arguments.state_directory) / fmt::format("{:016x}.json", superblock.volume_id);
+  // The progress on one incarnation says nothing about a restored image.
+  const uint64_t incarnation = decode_incarnation(
+      superblock,
+      TRY(volume->get_loop().run(volume->get_device().read(kIncarnationOffset, kSectorBytes))));
+  const Path state_path = Path(arguments.state_directory) /
+                          (make_public_volume_name(superblock, incarnation) + ".json");
   const FileDescriptor lock = TRY(lock_state(Path(state_path).replace_extension(".lock")));
   ScrubRun run(*volume, state_path);
   if (!arguments.starts_again) {

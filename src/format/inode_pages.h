@@ -18,7 +18,8 @@ inline constexpr uint16_t kInodeFlagHasAcl = 2;
 inline constexpr uint16_t kInodeFlagHostGroups = 4;
 // The node that has created this file may have returned from writes that it has not stored.
 inline constexpr uint16_t kInodeFlagBuffered = 8;
-// That node has failed to store them, so the content may be incomplete.
+// That node has failed to store them, or a repair had no space to mark lost blocks, so the content
+// may be incomplete.
 inline constexpr uint16_t kInodeFlagDataLost = 16;
 // No write call that has appended without the append lock is in progress.
 inline constexpr uint16_t kInodeFlagLockedAppends = 32;

@@ -29,6 +29,7 @@ class OverlayDevice final : public BlockDevice {
   Task<Status> drop_unchanged_sectors();
   BlockDevice& get_base() const { return base_; }
   const Sectors& get_sectors() const { return sectors_; }
+  void set_sectors(Sectors sectors) { sectors_ = std::move(sectors); }
 
  private:
   BlockDevice& base_;

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "format/incarnation.h"
 #include "format/inode_pages.h"
 #include "format/superblock.h"
 #include "fuse/protocol/inspection_ioctl_protocol.h"
@@ -47,6 +48,10 @@ class ScrubTest : public ClusterTest {
   Superblock read_superblock() const {
     const std::string sector = read_range(open_file(get_image_path(), O_RDONLY), 0, kSectorBytes);
     return *decode_superblock(as_byte_span(sector), UINT64_MAX);
+  }
+
+  Path get_first_state_path() const {
+    return get_directory() / "scrub" / (make_public_volume_name(read_superblock(), 0) + ".json");
   }
 
   // Ignores the journals.
@@ -181,8 +186,7 @@ TEST_F(ScrubTest, ResumesAfterAKillAndKeepsTheDamageFoundBefore) {
   restart_cluster();
   const uint64_t offset = find_in_image(kMarker);
   flip_image_byte(offset);
-  const Path state_path =
-      get_directory() / "scrub" / fmt::format("{:016x}.json", read_superblock().volume_id);
+  const Path state_path = get_first_state_path();
   const uint64_t large_address = get_status(get_mount(0) / "large").st_ino * kSectorBytes;
   // At this rate it cannot finish within the timeout of wait_until.
   Subprocess first(make_scrub_command({"--rate", "1M"}));
@@ -205,6 +209,18 @@ TEST_F(ScrubTest, ResumesAfterAKillAndKeepsTheDamageFoundBefore) {
   EXPECT_THAT(second.output, HasSubstr(quote_path("damaged")));
   EXPECT_THAT(second.output, testing::ContainsRegex("3 inodes, 6[45][.0-9]* MiB read"));
   EXPECT_FALSE(std::filesystem::exists(state_path));
+}
+
+TEST_F(ScrubTest, StartsAgainOnARestoredImage) {
+  write_file(get_mount(0) / "large", generate_data(64 * kMebibyte, 1));
+  {
+    const Subprocess first(make_scrub_command({"--rate", "1M"}));
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_first_state_path()); }));
+  }
+  stop_cluster();
+  run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
+  restart_processes();
+  EXPECT_THAT(run_checked_command(make_scrub_command()).error_output, Not(HasSubstr("resuming")));
 }
 
 TEST_F(ScrubTest, ContinuesAcrossARestartOfTheBlockServer) {

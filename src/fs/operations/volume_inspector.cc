@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "format/inode_pages.h"
 #include "fs/buffer/block_io.h"
 
 namespace tandemfs {
@@ -52,6 +53,20 @@ Task<Result<Bytes>> lock_and_read(CoherenceContext& session, std::span<const Loc
   co_return content;
 }
 
+// Returns the file whose inode is the first range of `content`, if it may have buffered writes.
+std::optional<InodeId> find_buffered_file(const LockedRange& range, ByteSpan content,
+                                          uint64_t volume_id) {
+  if (range.lock != make_resource(ResourceClass::kFile, range.address)) {
+    return std::nullopt;
+  }
+  const auto image = extract_image(content.first(range.length), range.address, volume_id);
+  InodePage inode;
+  if (!image || !inode.decode_from(*image) || (inode.flags & kInodeFlagBuffered) == 0) {
+    return std::nullopt;
+  }
+  return InodeId{range.address / kSectorBytes, inode.generation, false};
+}
+
 }  // namespace
 
 Task<bool> handle_write_home_notice(BufferContext& session) {
@@ -69,8 +84,19 @@ Task<Result<Bytes>> VolumeInspector::read_under_locks(std::span<const LockedRang
   if (!std::ranges::all_of(ranges, is_valid_range)) {
     co_return make_error(EINVAL);
   }
-  co_return co_await sessions_.run_in_session(
-      [ranges](CoherenceContext& session) { return lock_and_read(session, ranges); });
+  uint64_t volume_id = 0;
+  const auto read_ranges = [&](CoherenceContext& session) {
+    volume_id = session.superblock.volume_id;
+    return lock_and_read(session, ranges);
+  };
+  Bytes content = CO_TRY(co_await sessions_.run_in_session(read_ranges));
+  const std::optional<InodeId> file =
+      ranges.empty() ? std::nullopt : find_buffered_file(ranges.front(), content, volume_id);
+  if (!file) {
+    co_return content;
+  }
+  std::ignore = co_await sessions_.get_node().end_write_buffering(*file);  // It may be gone.
+  co_return co_await sessions_.run_in_session(read_ranges);
 }
 
 }  // namespace tandemfs

@@ -26,7 +26,8 @@ class VolumeInspector {
 
   // Returns the concatenated ranges from the disk, as of a moment at which the node held all their
   // locks and their changes were at home. An unreadable range is filled with kUnreadableByte.
-  // Fails with EINVAL for a misaligned range, or a lock that covers no page.
+  // Fails with EINVAL for a misaligned range, or a lock that covers no page. If the first range
+  // is a file's inode, its buffering ends first.
   Task<Result<Bytes>> read_under_locks(std::span<const LockedRange> ranges);
 
  private:

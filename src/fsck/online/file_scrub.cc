@@ -7,6 +7,7 @@
 
 #include "format/xattr_page.h"
 #include "fsck/data_reader.h"
+#include "fsck/fsck.h"
 
 namespace tandemfs {
 namespace {
@@ -28,6 +29,14 @@ class FileScrub {
       : volume_(volume), address_(address), inode_(std::move(inode)), next_block_(next_block) {}
 
   Task<Result<FileScrubResult>> verify_until_stable() {
+    // This read makes the node find out whether the buffer still exists.
+    if ((inode_.flags & kInodeFlagBuffered) != 0) {
+      std::optional<Referrer> current = CO_TRY(read_under_lock(address_, 0));
+      if (!current) {
+        co_return std::move(result_);
+      }
+      inode_ = std::move(current->inode);
+    }
     while (inode_.link_count > 0) {
       if (CO_TRY(co_await verify_file()) != Outcome::kChanged) {
         break;
@@ -85,7 +94,7 @@ class FileScrub {
 
   Task<Result<Outcome>> verify_file() {
     if ((inode_.flags & kInodeFlagDataLost) != 0) {
-      co_return report_damage("its buffered writes have been lost");
+      co_return report_damage(kLostDataDescription);
     }
     if (inode_.xattr_address != 0) {
       if (const Outcome outcome = CO_TRY(co_await verify_xattrs()); outcome != Outcome::kIntact) {

@@ -2,10 +2,21 @@
 
 #include <sys/stat.h>
 
+#include "format/page_address.h"
 #include "format/xattr_page.h"
+#include "fsck/data_reader.h"
 
 namespace tandemfs {
 namespace {
+
+// For extent nodes, rebuilt directories and lost+found.
+constexpr uint64_t kMetadataBlockCount = 64;
+
+auto find_addresses(const std::set<uint64_t>& addresses, const Extent& extent) {
+  const auto first = addresses.lower_bound(extent.address);
+  const uint64_t length = std::min(extent.block_count * kBlockBytes, UINT64_MAX - extent.address);
+  return std::ranges::subrange(first, addresses.lower_bound(extent.address + length));
+}
 
 uint64_t count_blocks(std::span<const Extent> extents) {
   uint64_t block_count = 0;
@@ -67,7 +78,9 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     file.inode.flags &= ~kInodeFlagTruncating;
     is_intact = false;
   }
-  if (!claim_extents(file, tree.extents) || has_lost_extents) {
+  const std::set<uint64_t> foreign_addresses =
+      co_await find_foreign_blocks(file.inode, tree.extents);
+  if (!claim_extents(file, tree.extents, foreign_addresses) || has_lost_extents) {
     is_intact = false;
     const uint64_t kept_count =
         file.inode.block_count + count_blocks(file.extents) + file.shared_extents.size();
@@ -177,7 +190,30 @@ Task<Result<ExtentList>> FileRepairer::read_surviving_extents(uint64_t owner_add
   co_return extents;
 }
 
-bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> extents) {
+Task<std::set<uint64_t>> FileRepairer::find_foreign_blocks(const InodePage& inode,
+                                                           std::span<const Extent> extents) {
+  std::set<uint64_t> addresses;
+  for (const Extent& extent : extents) {
+    if (!is_valid_run(context_.superblock,
+                      {extent.address, extent.block_count, ChunkKind::kData}) ||
+        extent.file_block > kMaxFileBlockCount - extent.block_count) {
+      continue;
+    }
+    for (const uint64_t address : find_addresses(context_.shared_addresses, extent)) {
+      const uint64_t file_block = extent.file_block + (address - extent.address) / kBlockBytes;
+      const std::array block = {clip_extent(extent, file_block, file_block + 1)};
+      DataCheck check;
+      co_await verify_extents(context_.device, context_.superblock, inode, block, check);
+      if (extent.is_unwritten() || check.is_damaged()) {
+        addresses.insert(address);
+      }
+    }
+  }
+  co_return addresses;
+}
+
+bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> extents,
+                                 const std::set<uint64_t>& foreign_addresses) {
   const uint64_t stated_size = file.inode.size;
   uint64_t end_block = 0;
   bool is_complete = true;
@@ -185,9 +221,13 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
     const bool is_well_formed = extent.file_block >= end_block &&
                                 extent.file_block <= kMaxFileBlockCount - extent.block_count &&
                                 extent.flags <= (kExtentFlagUnwritten | kExtentFlagChecksummed);
-    const ClaimResult result =
-        is_well_formed ? space_.claim_run({extent.address, extent.block_count, ChunkKind::kData})
-                       : ClaimResult::kInvalid;
+    ClaimResult result = ClaimResult::kInvalid;
+    if (is_well_formed) {
+      const Run run{extent.address, extent.block_count, ChunkKind::kData};
+      const bool has_foreign_block = is_valid_run(context_.superblock, run) &&
+                                     !find_addresses(foreign_addresses, extent).empty();
+      result = has_foreign_block ? ClaimResult::kShared : space_.claim_run(run);
+    }
     is_complete &= result == ClaimResult::kClaimed;
     if (result == ClaimResult::kInvalid) {
       continue;
@@ -204,9 +244,11 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
     }
     for (uint64_t file_block = extent.file_block; file_block < end_block; ++file_block) {
       const Extent block = clip_extent(extent, file_block, file_block + 1);
-      if (space_.claim_run({block.address, 1, ChunkKind::kData}) == ClaimResult::kClaimed) {
+      if (!foreign_addresses.contains(block.address) &&
+          space_.claim_run({block.address, 1, ChunkKind::kData}) == ClaimResult::kClaimed) {
         file.extents.push_back(block);
       } else {
+        shared_addresses_.insert(block.address);
         file.shared_extents.push_back(block);
       }
     }
@@ -216,13 +258,22 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
   return is_complete;
 }
 
-// A hole would read as zeros, so each lost block is replaced by one that fails its checksum. The
-// lost blocks of a sparse file cannot be told from its holes.
+bool FileRepairer::can_allocate_data(uint64_t block_count) const {
+  return block_count == 0 || space_.has_free_blocks(block_count + kMetadataBlockCount);
+}
+
+// A hole would read as zeros, so each lost block is replaced by one that fails its checksum, or on
+// a full volume the whole file fails. The lost blocks of a sparse file cannot be told from its
+// holes.
 void FileRepairer::replace_lost_blocks(DamagedFile& file) {
   const uint64_t end_block = divide_rounding_up(file.inode.size, kBlockBytes);
   ExtentList kept = merge_extents(file.extents);
   clip_extents(kept, 0, end_block);
   if (end_block - count_blocks(kept) > file.lost_block_count) {
+    return;
+  }
+  if (!can_allocate_data(end_block - count_blocks(kept))) {
+    file.inode.flags |= kInodeFlagDataLost;
     return;
   }
   kept.push_back({.file_block = end_block});
@@ -231,6 +282,7 @@ void FileRepairer::replace_lost_blocks(DamagedFile& file) {
     for (; file_block < next.file_block; ++file_block) {
       const Result<uint64_t> address = space_.allocate_unit(ChunkKind::kData);
       if (!address) {
+        file.inode.flags |= kInodeFlagDataLost;
         return;
       }
       // Whatever the block holds, it matches no more often than any other damage.
@@ -244,13 +296,16 @@ void FileRepairer::replace_lost_blocks(DamagedFile& file) {
 }
 
 Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
+  const bool has_space = can_allocate_data(file.shared_extents.size());
   for (Extent block : file.shared_extents) {
-    // On a full volume the block becomes a hole.
-    if (const Result<uint64_t> address = space_.allocate_unit(ChunkKind::kData)) {
+    if (const Result<uint64_t> address =
+            has_space ? space_.allocate_unit(ChunkKind::kData) : make_error(ENOSPC)) {
       const Bytes content = CO_TRY(co_await context_.device.read(block.address, kBlockBytes));
       context_.device.store_sectors(*address, content);
       block.address = *address;
       file.extents.push_back(block);
+    } else if (!block.is_unwritten()) {
+      file.inode.flags |= kInodeFlagDataLost;
     }
   }
   replace_lost_blocks(file);

@@ -12,7 +12,7 @@ struct DamagedFile {
   uint64_t address = 0;
   InodePage inode;
   ExtentList extents;         // Claimed.
-  ExtentList shared_extents;  // Single blocks that another file has claimed.
+  ExtentList shared_extents;  // Single blocks that another file has or may claim.
   bool has_lost_data = false;
   // At least the number of data blocks whose extents are lost.
   uint64_t lost_block_count = 0;
@@ -33,6 +33,9 @@ class FileRepairer {
   // Copies the shared blocks, and writes a new extent tree and the inode.
   Task<Status> rewrite_file(DamagedFile& file);
 
+  // The data blocks that claim_blocks has found claimed.
+  const std::set<uint64_t>& get_shared_addresses() const { return shared_addresses_; }
+
  private:
   struct ExtentTree {
     ExtentList extents;
@@ -43,7 +46,14 @@ class FileRepairer {
   Task<Result<bool>> claim_xattrs(DamagedFile& file);
   Task<Result<bool>> read_subtree(uint64_t owner_address, std::span<const Extent> entries,
                                   uint64_t depth, ExtentTree& tree);
-  bool claim_extents(DamagedFile& file, std::span<const Extent> extents);
+  bool claim_extents(DamagedFile& file, std::span<const Extent> extents,
+                     const std::set<uint64_t>& foreign_addresses);
+
+  // Returns those of RepairContext::shared_addresses that do not hold the data of `extents`.
+  Task<std::set<uint64_t>> find_foreign_blocks(const InodePage& inode,
+                                               std::span<const Extent> extents);
+  // Whether the volume has `block_count` free blocks besides those for the repair's metadata.
+  bool can_allocate_data(uint64_t block_count) const;
   void replace_lost_blocks(DamagedFile& file);
 
   // Returns the address of the newest one above `version`, or 0.
@@ -54,6 +64,7 @@ class FileRepairer {
   SpaceRebuilder& space_;
   const PageIndex& pages_;
   DataVerifier& verifier_;
+  std::set<uint64_t> shared_addresses_;
 };
 
 }  // namespace tandemfs

@@ -33,6 +33,7 @@ class InodeRepairer {
   // Creates the inode of a private directory. It has no root page yet.
   Result<DirectoryRecord> create_directory();
 
+  const std::set<uint64_t>& get_shared_addresses() const { return files_.get_shared_addresses(); }
   InodeMap& get_inodes() { return inodes_; }
   const std::vector<DirectoryRecord>& get_directories() const { return directories_; }
 

@@ -21,12 +21,20 @@ namespace {
 Task<Result<std::vector<uint64_t>>> rebuild_metadata(RepairContext& context,
                                                      const FsckReport& report) {
   context.superblock.format_version = kFormatVersion;
+  OverlayDevice::Sectors initial_sectors = context.device.get_sectors();
   SpaceRebuilder space(context);
   CO_TRY(co_await space.load(report.inconsistent_chunks));
   PageIndex pages;
   CO_TRY(co_await pages.load(space));
   InodeRepairer inodes(context, space, pages);
   CO_TRY(co_await inodes.claim_inodes());
+  // Only the second claim shows that a block is shared, and the first may have been the wrong one.
+  if (context.shared_addresses.empty() && !inodes.get_shared_addresses().empty()) {
+    context.shared_addresses = inodes.get_shared_addresses();
+    context.device.set_sectors(std::move(initial_sectors));
+    context.inode_notes.clear();
+    co_return co_await rebuild_metadata(context, report);
+  }
   DirectoryTrees trees(context, space, pages);
   CO_TRY(co_await trees.claim_trees(inodes.get_directories()));
 

@@ -24,6 +24,8 @@ struct RepairContext {
   bool should_verify_data = false;
   // By inode address, a text to report with each of the inode's paths.
   std::map<uint64_t, std::string> inode_notes;
+  // The data blocks that an earlier attempt has found in several files.
+  std::set<uint64_t> shared_addresses;
 
   template <typename... Arguments>
   void report_change(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
