@@ -241,6 +241,26 @@ TEST_F(CrashPointTest, RenameOntoAVacatedNameLeavesTheMovedDirectoryItsParent) {
   });
 }
 
+// The kernel fails the rename by itself if both of its lookups succeed.
+TEST_F(CrashPointTest, LoserOfAClaimFindsNoSource) {
+  const auto is_lookup_reply = [](const CrashPoint& point) {
+    return point.kind == Kind::kAfterReply && point.request.opcode == FUSE_LOOKUP;
+  };
+  run_at_each_point([&](size_t index) {
+    const std::string name = std::to_string(index);
+    write_file(local / name, "");
+    const auto claim_file = [&](const Path& mount) {
+      return try_rename(mount / name, mount / (name + ".claimed"), RENAME_NOREPLACE);
+    };
+    std::array<int, 2> errors{};
+    const bool has_crashed = run_with_outage(
+        select_point(is_lookup_reply, index), [&] { errors[0] = claim_file(local); },
+        [&] { errors[1] = claim_file(remote); });
+    EXPECT_THAT(errors, testing::UnorderedElementsAre(0, ENOENT));
+    return has_crashed;
+  });
+}
+
 TEST_F(CrashPointTest, RenameOfAFileSucceedsWithACrashAfterEachLookup) {
   write_file(local / "source", "new");
   write_file(local / "target", "old");

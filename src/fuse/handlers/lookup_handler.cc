@@ -130,8 +130,8 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
         CO_TRY(co_await context_.file_system.get_inode_fields(context_.get_inode(id)));
     if (context_.nodes.find_node(id) != nullptr) {
       context_.file_system.drop_references(attributes.id, 1);
-      reply_with_known_node(context_, request, id, repeated);
       context_.rename_guard.record_reply(thread_id, id, repeated);
+      reply_with_known_node(context_, request, id, repeated);
       co_return {};
     }
   }
@@ -141,15 +141,15 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
       moved_directories_.record_lookup_result(thread_id, entry, {}, start_time);
       const fuse_entry_out reply = add_entry(context_, entry, attributes, NodeTable::Reuse::kNone);
       context_.nodes.remove_name(reply.nodeid);
-      reply_with_entry(context_, request, reply);
       context_.rename_guard.record_reply(thread_id, reply.nodeid, attributes);
+      reply_with_entry(context_, request, reply);
       co_return {};
     }
     if (const NodeId id =
             co_await moved_directories_.find_moved_primary_node(thread_id, entry, attributes.id);
         id != 0) {
-      reply_with_known_node(context_, request, id, attributes);
       context_.rename_guard.record_reply(thread_id, id, attributes);
+      reply_with_known_node(context_, request, id, attributes);
       context_.file_system.drop_references(attributes.id, 1);
       co_return {};
     }
@@ -166,8 +166,8 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
   }
   moved_directories_.record_lookup_result(thread_id, entry, attributes.id, start_time);
   const fuse_entry_out reply = add_entry(context_, entry, attributes, reuse);
-  reply_with_entry(context_, request, reply);
   context_.rename_guard.record_reply(thread_id, reply.nodeid, attributes);
+  reply_with_entry(context_, request, reply);
   if (attributes.id.is_directory) {
     context_.entry_cache.count_lookup(thread_id, reply.nodeid);
   }

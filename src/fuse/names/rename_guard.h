@@ -46,8 +46,9 @@ class RenameGuard {
   // Takes over the reference of `state.restarted_create`.
   void restore_call_state(pid_t thread_id, const CallState& state);
 
-  // Every lookup calls these in order. `inode` is nullopt if the name is absent. The first two fail
-  // with the error that must replace the reply.
+  // Every lookup calls these in order, and before its reply, which saves the state for the next
+  // process. `inode` is nullopt if the name is absent. The first two fail with the error that must
+  // replace the reply.
   Status begin_lookup(pid_t thread_id, EntryName entry);
   ReadyOrTask<Status> check_lookup(pid_t thread_id, std::optional<InodeId> inode);
   // The last wait before a restarted call gets `directory`. DentryMover may have reinstated the
