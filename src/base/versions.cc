@@ -4,9 +4,9 @@ namespace tandemfs {
 namespace {
 
 constexpr Versions kVersions{.marker = {"build versions:"},
-                             .lock_protocol = 10,
+                             .lock_protocol = 11,
                              .block_extension = 3,
-                             .restart_state = 1,
+                             .restart_state = 2,
                              .program = {TANDEMFS_VERSION}};
 
 }  // namespace

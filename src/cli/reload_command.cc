@@ -77,8 +77,8 @@ Status run_reload(const Arguments& arguments) {
     case ReloadReply::kNodeNotReady:
       return make_error(
           EBUSY,
-          "nothing was reloaded, because programs kept holding file locks, buffered writes could "
-          "not be stored, or the node is paused; --force kills the holders and drops those writes");
+          "nothing was reloaded, because buffered writes could not be stored, or the node is "
+          "paused; --force drops those writes");
     case ReloadReply::kRolledBack:
       return make_error(ENOEXEC,
                         "the installed program could not serve, so the node has returned to its "
@@ -100,7 +100,7 @@ void add_reload_command(CLI::App& app, int& exit_code) {
       ->envname("MAINPID")
       ->required();
   command.add_flag("--force", arguments.is_forced,
-                   "Do not wait for a moment without file locks; their holders are killed");
+                   "Reload even if the node is paused, or cannot store its buffered writes");
 }
 
 }  // namespace tandemfs

@@ -99,11 +99,12 @@ void LockService::apply_latest_view() {
   NodeSet present_nodes;
   NodeSet rejoining_nodes;
   NodeSet departed_nodes;
+  NodeSet released_nodes;
   for (uint32_t slot = 0; slot < kMaxNodeCount; ++slot) {
     changed_nodes[slot] = is_new_boot || view.nodes[slot] != applied_view_.nodes[slot];
     recovered_nodes[slot] = has_been_recovered(applied_view_.nodes[slot], view.nodes[slot]);
-    departed_nodes[slot] = view.nodes[slot].state == NodeState::kAbsent &&
-                           applied_view_.nodes[slot].state != NodeState::kAbsent;
+    departed_nodes[slot] = changed_nodes[slot] && view.nodes[slot].state == NodeState::kAbsent;
+    released_nodes[slot] = departed_nodes[slot] && view.nodes[slot].retains_file_locks == 0;
     rejoining_nodes[slot] = view.nodes[slot].state == NodeState::kRejoining;
     present_nodes[slot] = view.nodes[slot].state != NodeState::kAbsent && !rejoining_nodes[slot];
     if (changed_nodes[slot]) {
@@ -129,7 +130,7 @@ void LockService::apply_latest_view() {
   detach_nodes(changed_nodes);
   for (uint32_t index = 0; index < kShardCount; ++index) {
     if (tables_[index]) {
-      tables_[index]->drop_nodes(recovered_nodes, departed_nodes);
+      tables_[index]->drop_nodes(recovered_nodes, departed_nodes, released_nodes);
     } else if (owns_shard(view, index)) {
       tables_[index] = std::make_unique<ShardTable>(context_, index, view.shards[index].epoch,
                                                     present_nodes, rejoining_nodes);

@@ -106,15 +106,69 @@ void NodeFileLocks::change_ranges(FileLockKey key, const FileLock& lock,
                                   void (RangeSet::*change)(ByteRange, FileLockType)) {
   auto& holders = shards_[key.get_shard_index()].holders;
   Holder& holder = holders[{key, lock.owner}];
+  std::vector<FileLockRange> old_ranges;
+  if (recorder_ != nullptr) {
+    append_ranges(key, lock.owner, lock.range, old_ranges);
+    // One record makes a grant atomic, although it may fill several gaps.
+    if (change == &RangeSet::raise_type) {
+      recorder_->record_range(old_ranges.emplace_back(
+          FileLockRange{key, lock.owner, lock.range.start, lock.range.end, lock.type}));
+    }
+  }
   range_count_ -= holder.ranges.size();
   (holder.ranges.*change)(lock.range, lock.type);
   range_count_ += holder.ranges.size();
+  if (recorder_ != nullptr) {
+    std::vector<FileLockRange> new_ranges;
+    append_ranges(key, lock.owner, lock.range, new_ranges);
+    replace_recorded_ranges(old_ranges, new_ranges);
+  }
   if (lock.process_id != 0) {
     holder.process_id = lock.process_id;
   }
   if (holder.ranges.empty()) {
     holders.erase({key, lock.owner});
   }
+}
+
+void NodeFileLocks::append_ranges(FileLockKey key, uint64_t owner, ByteRange range,
+                                  std::vector<FileLockRange>& ranges) const {
+  const RangeSet& held_ranges = get_ranges(key, owner);
+  ByteRange remainder{std::max<uint64_t>(range.start, 1) - 1, range.end + 1};
+  while (const auto segment = held_ranges.find_segment(remainder, FileLockType::kShared)) {
+    ranges.push_back({key, owner, segment->range.start, segment->range.end, segment->type});
+    remainder.start = segment->range.end;
+  }
+}
+
+void NodeFileLocks::replace_recorded_ranges(std::span<const FileLockRange> old_ranges,
+                                            std::span<const FileLockRange> new_ranges) {
+  for (const FileLockRange& range : new_ranges) {
+    recorder_->record_range(range);
+  }
+  for (const FileLockRange& range : old_ranges) {
+    if (!std::ranges::binary_search(new_ranges, range)) {
+      recorder_->erase_range(range);
+    }
+  }
+}
+
+void NodeFileLocks::restore_lock(FileLockKey key, const FileLock& lock, bool is_expired) {
+  change_ranges(key, lock, &RangeSet::raise_type);
+  shards_[key.get_shard_index()].holders.at({key, lock.owner}).is_expired = is_expired;
+}
+
+void NodeFileLocks::attach_recorder(RangeRecorder& recorder,
+                                    std::span<const FileLockRange> recorded_ranges) {
+  recorder_ = &recorder;
+  std::vector<FileLockRange> ranges;
+  for (const Shard& shard : shards_) {
+    for (const auto& [owner, holder] : shard.holders) {
+      append_ranges(owner.first, owner.second, {}, ranges);
+    }
+  }
+  std::ranges::sort(ranges);
+  replace_recorded_ranges(recorded_ranges, ranges);
 }
 
 void NodeFileLocks::publish_range(FileLockKey key, uint64_t owner, ByteRange range) {

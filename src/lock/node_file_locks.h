@@ -12,6 +12,8 @@
 //   could not be sent.
 // - An expired owner is reported without ranges, and must request no lock, until a kReclaim has
 //   succeeded.
+// - At every instruction, the union of a RangeRecorder's ranges lies between the table before and
+//   after the change in progress. The first invariant therefore holds for the node's next process.
 
 #include <set>
 
@@ -19,6 +21,25 @@
 #include "runtime/wait.h"
 
 namespace tandemfs {
+
+struct FileLockRange {
+  FileLockKey key;
+  uint64_t owner = 0;
+  uint64_t start = 0;
+  uint64_t end = 0;
+  FileLockType type = FileLockType::kUnlocked;
+
+  auto operator<=>(const FileLockRange&) const = default;
+};
+
+// A set of ranges that outlives the node's process. Each change is atomic.
+class RangeRecorder {
+ public:
+  virtual ~RangeRecorder() = default;
+
+  virtual void record_range(const FileLockRange& range) = 0;
+  virtual void erase_range(const FileLockRange& range) = 0;
+};
 
 class NodeFileLocks {
  public:
@@ -58,6 +79,11 @@ class NodeFileLocks {
   // Lowers the owner's range to the type of `lock`. The server has applied that by the time it
   // answers a later request.
   void lower_lock(FileLockKey key, const FileLock& lock);
+
+  // Raises the owner's range without a request, for a lock of the node's previous process.
+  void restore_lock(FileLockKey key, const FileLock& lock, bool is_expired);
+  // Replaces `recorded_ranges`, the content of `recorder`, with the table, and keeps them equal.
+  void attach_recorder(RangeRecorder& recorder, std::span<const FileLockRange> recorded_ranges);
 
   // The node has been absent from a view, so other nodes may have been granted its locks.
   void expire_locks();
@@ -102,11 +128,18 @@ class NodeFileLocks {
   const Holder& get_holder(FileLockKey key, uint64_t owner) const;
   void change_ranges(FileLockKey key, const FileLock& lock,
                      void (RangeSet::*change)(ByteRange, FileLockType));
+  // Appends the owner's whole segments that overlap or adjoin `range`, in ascending order.
+  void append_ranges(FileLockKey key, uint64_t owner, ByteRange range,
+                     std::vector<FileLockRange>& ranges) const;
+  // `new_ranges` must be sorted.
+  void replace_recorded_ranges(std::span<const FileLockRange> old_ranges,
+                               std::span<const FileLockRange> new_ranges);
   // Makes the server's record of the owner's `range` equal to the node's.
   void publish_range(FileLockKey key, uint64_t owner, ByteRange range);
   void send_message(FileLockMessage message);
 
   std::array<Shard, kShardCount> shards_;
+  RangeRecorder* recorder_ = nullptr;
   std::multiset<FileLockKey> tested_keys_;
   ProbeHandler handle_probe_ = [](const FileLockMessage& /*probe*/) {};
   SuccessHandler handle_success_ = [](const FileLockMessage& /*request*/) {};

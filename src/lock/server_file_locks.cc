@@ -130,24 +130,48 @@ Status ServerFileLocks::handle_message(uint32_t slot, const FileLockMessage& mes
 }
 
 void ServerFileLocks::replace_holds(uint32_t slot, std::span<const FileLockMessage> holds) {
-  expire_holds(Slots().set(slot));
   std::set<std::pair<FileLockKey, uint64_t>> reclaimable_owners;
   for (const FileLockMessage& hold : holds) {
     if (hold.lock.type == FileLockType::kUnlocked) {
       reclaimable_owners.emplace(hold.key, hold.lock.owner);
-    } else {
-      used_keys_.set(hash_key(hold.key));
-      raise_lock(files_[hold.key], slot, hold.lock);
     }
   }
+  std::set<std::pair<FileLockKey, uint64_t>> closing_owners;
   for (auto& [key, file] : files_) {
+    for (const OwnerId& owner : file.holders.list_owners(Slots().set(slot))) {
+      Holder& holder = file.holders.get_holder(owner);
+      holder.probed_sequence = 0;  // An outstanding probe may never be answered.
+      if (holder.has_announced_close) {
+        closing_owners.emplace(key, owner.second);
+      }
+      // A held lock goes on blocking its waiters until the node has reclaimed it.
+      if (!reclaimable_owners.contains({key, owner.second})) {
+        change_holder(file, owner, {}, [](Holder& replaced) { replaced = {}; });
+      }
+    }
     for (const OwnerId& owner : file.expired_holders.list_owners(Slots().set(slot))) {
       if (!reclaimable_owners.contains({key, owner.second})) {
         file.expired_holders.take_holder(owner);
       }
     }
   }
+  for (const FileLockMessage& hold : holds) {
+    if (hold.lock.type != FileLockType::kUnlocked) {
+      File& file = files_[hold.key];
+      used_keys_.set(hash_key(hold.key));
+      raise_lock(file, slot, hold.lock);
+      file.holders.get_holder({slot, hold.lock.owner}).has_announced_close =
+          closing_owners.contains({hold.key, hold.lock.owner});
+    }
+  }
+  unreported_nodes_.reset(slot);
+  absent_nodes_.reset(slot);
   erase_idle_files();
+}
+
+void ServerFileLocks::record_absence(const Slots& slots) {
+  unreported_nodes_ &= ~slots;
+  absent_nodes_ |= slots;
 }
 
 void ServerFileLocks::expire_holds(const Slots& slots) {
@@ -161,7 +185,6 @@ void ServerFileLocks::expire_holds(const Slots& slots) {
       });
     }
   }
-  unreported_nodes_ &= ~slots;
   erase_idle_files();
 }
 
@@ -279,8 +302,12 @@ void ServerFileLocks::answer_reclaim(File& file, const Request& request) {
   const OwnerId owner = request.get_owner();
   FileLockMessage reply = request.message;
   reply.operation = FileLockOperation::kConflict;
-  if (file.expired_holders.has_conflict(
-          owner, {.range = request.message.lock.range, .type = FileLockType::kExclusive})) {
+  const FileLock first_range{.range = request.message.lock.range, .type = FileLockType::kExclusive};
+  if (file.holders.contains(owner)) {
+    if (file.holders.has_conflict(owner, first_range)) {
+      reply.operation = FileLockOperation::kSuccess;
+    }
+  } else if (file.expired_holders.has_conflict(owner, first_range)) {
     change_holder(file, owner, {},
                   [&](Holder& holder) { holder = file.expired_holders.take_holder(owner); });
     reply.operation = FileLockOperation::kSuccess;
@@ -455,7 +482,8 @@ bool ServerFileLocks::answer_request(File& file, Request& request) {
   }
   if (conflict) {
     const Holder& holder = file.holders.get_holder(conflict->owner);
-    if (holder.has_announced_close &&
+    if (holder.has_announced_close && !absent_nodes_[conflict->owner.first] &&
+        operation != FileLockOperation::kPropose &&
         !verify_hold(request.message.key, conflict->owner, request.sequence)) {
       return false;
     }

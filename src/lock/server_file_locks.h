@@ -9,9 +9,10 @@
 //   the record whichever messages were lost.
 // - No request but kReclaim is answered while a node that may hold locks from an earlier epoch or
 //   boot has neither reported nor become absent.
-// - The locks of a node that has become absent are *expired*. They block nobody, and the first
-//   answer that contradicts one erases its owner. An owner that is still recorded has therefore
-//   held its locks throughout, as far as anybody can tell, and kReclaim restores them.
+// - The locks of an absent node stay held until NodeEntry::retains_file_locks is 0, and are then
+//   *expired*. They block nobody, and the first answer that contradicts one erases its owner. An
+//   owner that is still recorded, as held or as expired, has therefore held its locks throughout,
+//   as far as anybody can tell, and kReclaim restores them.
 // - Expired locks of the previous epoch are adopted only for a file that this epoch has neither
 //   granted, nor found free, nor had reported as held.
 // - A record from kPropose covers only the time since then. Its node must verify the time before.
@@ -46,8 +47,10 @@ class ServerFileLocks {
   // Fails with EPROTO for a server's operation, and for a node that exceeds its limits.
   Status handle_message(uint32_t slot, const FileLockMessage& message);
 
-  // These three answer no request until process_all_requests.
+  // These four answer no request until process_all_requests.
   void replace_holds(uint32_t slot, std::span<const FileLockMessage> holds);
+  // No request waits any longer for a report or a kConfirmHold from `slots`.
+  void record_absence(const Slots& slots);
   void expire_holds(const Slots& slots);
   void drop_requests(const Slots& slots);
   void process_all_requests();
@@ -157,6 +160,7 @@ class ServerFileLocks {
 
   ReplySender send_reply_;
   Slots unreported_nodes_;
+  Slots absent_nodes_;  // Until their next report.
   std::map<FileLockKey, File> files_;
   // The ranges and requests of each slot that has had any.
   std::map<uint32_t, size_t> item_counts_;

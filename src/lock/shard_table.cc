@@ -76,9 +76,11 @@ void ShardTable::detach_nodes(const NodeSet& slots) {
   process_all_queues();
 }
 
-void ShardTable::drop_nodes(const NodeSet& slots, const NodeSet& absent_slots) {
+void ShardTable::drop_nodes(const NodeSet& slots, const NodeSet& absent_slots,
+                            const NodeSet& released_slots) {
   erase_holds(slots);
-  file_locks_.expire_holds(absent_slots);
+  file_locks_.record_absence(absent_slots);
+  file_locks_.expire_holds(released_slots);
   unreported_nodes_ &= ~slots;
   process_all_queues();
 }

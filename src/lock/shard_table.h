@@ -53,8 +53,8 @@ class ShardTable {
   // Drops the requests and queries of the nodes, and keeps their holds.
   void detach_nodes(const NodeSet& slots);
   // Drops the holds of detached nodes whose journals need no replay. Only the file locks of
-  // `absent_slots` expire.
-  void drop_nodes(const NodeSet& slots, const NodeSet& absent_slots);
+  // `released_slots`, a subset of `absent_slots`, expire.
+  void drop_nodes(const NodeSet& slots, const NodeSet& absent_slots, const NodeSet& released_slots);
 
   void halve_contention_counts() {
     for (ContendedResource& resource : contended_resources_) {

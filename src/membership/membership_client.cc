@@ -46,6 +46,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
   Task<Result<Registration>> join() override {
     CO_TRY(validate_cluster_config(config_));
+    identity_.may_have_lease = true;
     increment_join_count();
     has_reclaimed_file_locks_ = false;
     refusal_.reset();
@@ -65,12 +66,20 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 
   void report_reclaimed_file_locks() override {
     has_reclaimed_file_locks_ = true;
+    identity_.has_verified_file_locks = true;
+    on_identity_change_(identity_);
+    request_heartbeats();
+  }
+
+  void set_expects_successor(bool expects_successor) override {
+    expects_successor_ = expects_successor;
     request_heartbeats();
   }
 
   void abandon(std::string_view reason, bool holds_file_locks) override {
-    keeps_file_locks_ = holds_file_locks && !is_absent();
+    set_keeps_file_locks(holds_file_locks && !is_absent());
     abandonment_reason_ = FixedText<160>(reason);
+    identity_.may_have_lease = false;
     increment_join_count();
     set_state(PeerState::kIdleNode);
   }
@@ -138,7 +147,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     if (inherited_identity) {
       identity_ = *inherited_identity;
       replaces_process_ = true;
-      abandon("its process has ended, and has been replaced", /*holds_file_locks=*/false);
+      abandon("its process has ended, and has been replaced", identity_.has_verified_file_locks);
     }
   }
 
@@ -150,7 +159,18 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     on_identity_change_(identity_);
   }
 
-  bool is_absent() const { return views_.get_view().nodes[node_id_].state == NodeState::kAbsent; }
+  // The coordinator may admit a heartbeat without keeps_file_locks after it has released the locks.
+  // A successor that inherited that admission must not take it for a proof.
+  void set_keeps_file_locks(bool keeps_file_locks) {
+    keeps_file_locks_ = keeps_file_locks;
+    identity_.has_verified_file_locks &= keeps_file_locks;
+    on_identity_change_(identity_);
+  }
+
+  bool is_absent() const {
+    const View& view = views_.get_view();
+    return view.epoch != 0 && view.nodes[node_id_].state == NodeState::kAbsent;
+  }
 
   // Enters a state that has no admission.
   void set_state(PeerState state) {
@@ -180,7 +200,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
         request_heartbeats();
       }
       if (keeps_file_locks_ && is_absent()) {
-        keeps_file_locks_ = false;
+        set_keeps_file_locks(false);
         request_heartbeats();
       }
     }
@@ -248,6 +268,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
                       .serial_section_percent = update_serial_section_percent()},
             .machine = config_.machine,
             .last_admission = identity_.last_admission,
+            .expects_successor = expects_successor_,
             .abandonment_reason = abandonment_reason_};
   }
 
@@ -364,6 +385,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   PeerState state_ = PeerState::kIdleNode;
   bool replaces_process_ = false;
   bool is_cut_off_from_owner_ = false;
+  bool expects_successor_ = false;
   bool keeps_file_locks_ = false;
   KnownGeometry geometry_;
   RetainedSpace local_retained_space_;

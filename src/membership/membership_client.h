@@ -42,6 +42,9 @@ class MembershipClient {
   // the coordinator recovers the node without a lease wait. It logs `reason`.
   virtual void abandon(std::string_view reason, bool holds_file_locks) = 0;
 
+  // While this is true, the exit of the process does not show that the node has ended.
+  virtual void set_expects_successor(bool expects_successor) = 0;
+
   // Abandons the admission after the caller has closed its journal and stopped answering, so
   // that its locks are reassigned without a lease wait or a replay.
   virtual Task<> leave() = 0;
@@ -81,8 +84,8 @@ class MembershipClient {
 
   // Continues as the process that had `inherited_identity`, and abandons its admission, so that the
   // coordinator does not wait for its lease. That process must have exited, and nothing on its
-  // machine may rely on its lease. `on_change` gets each identity before any heartbeat has it. Call
-  // this directly after create.
+  // machine may rely on its lease. has_kept_file_locks then refers to its locks. `on_change` gets
+  // each identity before any heartbeat has it. Call this directly after create.
   virtual void track_identity(const std::optional<NodeIdentity>& inherited_identity,
                               std::function<void(const NodeIdentity&)> on_change) = 0;
 

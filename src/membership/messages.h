@@ -77,6 +77,11 @@ struct NodeIdentity {
   uint64_t instance = 0;
   uint32_t join_count = 0;
   Registration last_admission;
+  // False from an abandonment until the next join.
+  bool may_have_lease = false;
+  // The process has verified each file lock that it has not recorded as lost, and has since asked
+  // for no admission but one that keeps them.
+  bool has_verified_file_locks = false;
 };
 
 enum class PeerState : uint32_t { kLockServer, kIdleNode, kJoining, kMember, kLeaving };
@@ -111,6 +116,7 @@ struct Heartbeat {
   ClockReport clock;                // Of a node.
   MachineIdentity machine;          // Of a node.
   Registration last_admission;      // Of a node: zeros before the first of this process.
+  uint64_t expects_successor = 0;   // Of a node whose process is about to exit for a reload.
   FixedText<160> abandonment_reason;
   ProgramVersion program_version = get_program_version();
 

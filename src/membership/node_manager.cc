@@ -109,6 +109,7 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
     restart_reclaim_pause(node_id);
     slots_[node_id].rejoin_deadline = now + context_.timing.lease;
     slots_[node_id].final_rejoin_deadline = now + context_.timing.max_reclaim_pause;
+    slots_[node_id].file_lock_retention_end = now + context_.timing.file_lock_retention;
   }
   if (!predecessor.record || predecessor.record->view.boot_id != draft_.view.boot_id) {
     void_admissions(predecessor);
@@ -424,11 +425,27 @@ void NodeManager::check_deadlines() {
       resumed_recovery_counter.add();
       start_transition(node_id, recover_node(node_id, "its recovery was interrupted"));
     } else if (state == NodeState::kRejoining && has_missed_rejoin_deadline(slots_[node_id], now)) {
-      spdlog::warn("node {} has not rejoined in time, and loses its file locks", node_id);
+      spdlog::warn("node {} has not rejoined in time, and must reclaim its file locks", node_id);
       start_transition(node_id, release_file_locks(node_id));
     } else {
       update_reclaim_pause(node_id, now);
+      update_file_lock_retention(node_id, now);
     }
+  }
+}
+
+bool NodeManager::has_node_ended(uint32_t node_id) {
+  return slots_[node_id].has_ended || context_.peers.has_node_ended(node_id);
+}
+
+void NodeManager::update_file_lock_retention(uint32_t node_id, Duration now) {
+  NodeEntry& entry = draft_.view.nodes[node_id];
+  if (entry.retains_file_locks != 0 &&
+      (now >= slots_[node_id].file_lock_retention_end || has_node_ended(node_id))) {
+    spdlog::info("releasing the file locks of node {}, which has {}", node_id,
+                 has_node_ended(node_id) ? "ended" : "not returned");
+    entry.retains_file_locks = 0;
+    publisher_.request_write();
   }
 }
 
@@ -502,6 +519,7 @@ Task<> NodeManager::admit_node(Heartbeat heartbeat) {
       heartbeat.clock.declared_mode != ClockMode::kContinuous && power_fencer_.is_configured() ? 1
                                                                                                : 0;
   slots_[node_id].confirmation = {};
+  slots_[node_id].has_ended = false;
   extend_lease(heartbeat);
   if (draft_.node_flags[node_id].recent_failure == kConnectedNode) {
     draft_.node_flags[node_id].recent_failure = kOverdueNode;
@@ -560,6 +578,9 @@ Task<> NodeManager::release_file_locks(uint32_t node_id) {
     co_await sleep_for(context_.timing.record_interval);
   }
   draft_.view.nodes[node_id].state = NodeState::kAbsent;
+  draft_.view.nodes[node_id].retains_file_locks = has_node_ended(node_id) ? 0 : 1;
+  slots_[node_id].file_lock_retention_end =
+      get_listening_time() + context_.timing.file_lock_retention;
   co_await publisher_.commit_draft();
 }
 
@@ -620,8 +641,8 @@ Task<> NodeManager::restore_journals() {
 }
 
 Task<> NodeManager::power_fence_node(uint32_t node_id) {
-  co_await power_fencer_.fence_node(node_id,
-                                    slots_[node_id].confirmation.get_confirmed_send_time_ns());
+  slots_[node_id].has_ended = co_await power_fencer_.fence_node(
+      node_id, slots_[node_id].confirmation.get_confirmed_send_time_ns());
   draft_.node_flags[node_id].relies_on_power_fence = 0;
 }
 

@@ -50,6 +50,9 @@ class NodeManager {
     // The second applies only once the servers have been available for a lease.
     Duration rejoin_deadline{};
     Duration final_rejoin_deadline{};
+    // NodeEntry::retains_file_locks is cleared at this time, or once the node has ended.
+    Duration file_lock_retention_end{};
+    bool has_ended = false;  // It has been powered off or unmounted since its latest admission.
   };
 
   void inherit_leases(const Predecessor& predecessor);
@@ -77,7 +80,7 @@ class NodeManager {
   Task<> admit_node(Heartbeat heartbeat);
   Task<> remove_node(uint32_t node_id);
   Task<> recover_node(uint32_t node_id, std::string reason);
-  // Makes a node absent that holds only file locks, which the lock servers may then reassign.
+  // Makes a node absent that holds only file locks. It must then reclaim each of them.
   Task<> release_file_locks(uint32_t node_id);
   // `reason` is null if no node has lost its admission.
   Task<> recover_volume(const char* reason);
@@ -89,6 +92,8 @@ class NodeManager {
   Task<Registration> fence_slot(uint32_t slot);
 
   std::string describe_lease_expiry(uint32_t node_id);
+  bool has_node_ended(uint32_t node_id);
+  void update_file_lock_retention(uint32_t node_id, Duration now);
   void restart_reclaim_pause(uint32_t node_id);
   void update_reclaim_pause(uint32_t node_id, Duration now);
   Duration get_listening_time() { return context_.peers.get_listening_time(); }

@@ -218,6 +218,15 @@ bool PeerTable::has_node_exited(uint32_t node_id) const {
          !is_node_connected(node_id);
 }
 
+bool PeerTable::has_node_ended(uint32_t node_id) {
+  if (!has_node_exited(node_id) || is_node_connected_to_any_server(node_id)) {
+    return false;
+  }
+  const ClosedConnection& closed = closed_connections_.at(node_id);
+  return closed.heartbeat.expects_successor == 0 &&
+         get_listening_time() >= closed.close_time + timing_.lease;
+}
+
 std::vector<Heartbeat> PeerTable::list_final_heartbeats(uint32_t node_id) const {
   const auto position = final_heartbeats_.find(node_id);
   return position == final_heartbeats_.end() ? std::vector<Heartbeat>() : position->second;

@@ -124,6 +124,9 @@ class PeerTable {
   bool is_node_connected_to_any_server(uint32_t node_id);
   // Whether the node has no connection, and its own host has closed the latest one.
   bool has_node_exited(uint32_t node_id) const;
+  // Whether that was at least a lease ago, without the announcement of a successor, and no other
+  // lock server has a connection either.
+  bool has_node_ended(uint32_t node_id);
   // Returns, for each of the latest processes with that id, the last heartbeat of a closed
   // connection to any lock server, or a later one with which it has changed its state.
   std::vector<Heartbeat> list_final_heartbeats(uint32_t node_id) const;

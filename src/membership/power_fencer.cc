@@ -84,15 +84,15 @@ Task<bool> PowerFencer::has_unmounted(uint32_t node_id) {
   co_return header.has_value() && header->has_unmounted != 0;
 }
 
-Task<> PowerFencer::fence_node(uint32_t node_id, int64_t confirmed_send_time_ns) {
+Task<bool> PowerFencer::fence_node(uint32_t node_id, int64_t confirmed_send_time_ns) {
   if (!is_configured() && !relies_on_power_fence(node_id)) {
-    co_return;
+    co_return false;
   }
   if (co_await has_unmounted(node_id)) {
     spdlog::info("node {} is not powered off, because it has unmounted", node_id);
-    co_return;
+    co_return true;
   }
-  co_await fence_admission(
+  co_return co_await fence_admission(
       node_id, {publisher_.get_draft().join_tokens[node_id], relies_on_power_fence(node_id),
                 Instant(Duration(confirmed_send_time_ns))});
 }
@@ -105,7 +105,7 @@ Task<> PowerFencer::fence_earlier_incarnation(uint32_t node_id) {
   }
 }
 
-Task<> PowerFencer::fence_admission(uint32_t node_id, EndedAdmission admission) {
+Task<bool> PowerFencer::fence_admission(uint32_t node_id, EndedAdmission admission) {
   const MembershipTiming& timing = context_.timing;
   const View& view = publisher_.get_written_record().view;
   const ViewVersion expulsion_version(view.boot_id, view.epoch);
@@ -118,7 +118,7 @@ Task<> PowerFencer::fence_admission(uint32_t node_id, EndedAdmission admission) 
         reports_[node_id].unadmitted_process.view_version >= expulsion_version &&
         is_successor_on_same_machine(node_id, admission.join_token);
     if (is_running && has_trusted_lease_ended(node_id, admission)) {
-      co_return;
+      co_return false;
     }
     const Duration delay = is_running ? 2 * timing.lease : Duration::zero();
     // A successor may already have readmitted the node.
@@ -128,7 +128,7 @@ Task<> PowerFencer::fence_admission(uint32_t node_id, EndedAdmission admission) 
     }
     const Status status = co_await power_off_node(node_id);
     if (status) {
-      co_return;
+      co_return true;
     }
     failure_counter.add();
     spdlog::error("power fence of node {} failed; its locks stay held, retrying in {} ms: {}",
@@ -136,6 +136,7 @@ Task<> PowerFencer::fence_admission(uint32_t node_id, EndedAdmission admission) 
                   status.error().to_string());
     attempt_time = get_time() + timing.planned_change_scale;
   }
+  co_return false;
 }
 
 Task<Status> PowerFencer::power_off_node(uint32_t node_id) {

@@ -16,8 +16,8 @@ class PowerFencer {
   // Requires that the node is not active in the written view. Returns once it has reported the end
   // of its admission or has been powered off, and at once if no power fence is configured and the
   // admission relies on none. `confirmed_send_time_ns` is that of the admission's
-  // HeartbeatConfirmation in this term.
-  Task<> fence_node(uint32_t node_id, int64_t confirmed_send_time_ns);
+  // HeartbeatConfirmation in this term. Evaluates to whether it has been powered off or unmounted.
+  Task<bool> fence_node(uint32_t node_id, int64_t confirmed_send_time_ns);
   // The same for an admission to an earlier incarnation of the volume, which the restored view
   // record may omit. Returns at once unless the final heartbeats show one that has not ended.
   Task<> fence_earlier_incarnation(uint32_t node_id);
@@ -59,7 +59,7 @@ class PowerFencer {
   bool has_reported_abandonment(uint32_t node_id, uint32_t join_token) const;
   bool is_successor_on_same_machine(uint32_t node_id, uint32_t join_token) const;
   bool has_trusted_lease_ended(uint32_t node_id, const EndedAdmission& admission) const;
-  Task<> fence_admission(uint32_t node_id, EndedAdmission admission);
+  Task<bool> fence_admission(uint32_t node_id, EndedAdmission admission);
   Task<bool> has_unmounted(uint32_t node_id);
   Task<Status> power_off_node(uint32_t node_id);
 

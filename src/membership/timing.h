@@ -33,6 +33,8 @@ struct MembershipTiming {
   // A node's refusal of an older image outlasts its connection, for its next process to repeat it.
   Duration refusal_retention = 2 * lease;
   Duration max_reclaim_pause = 5 * lease;
+  // From the recovery of a silent node, which follows its first silent lease.
+  Duration file_lock_retention = 14 * lease;
   Duration max_overdue_time = 1800 * lease;  // Of a node without a connection.
   // A lock server is slow for a node if its round trip exceeds this, and several times another's.
   Duration slow_round_trip = lease / 200;

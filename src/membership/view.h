@@ -62,8 +62,8 @@ struct ClusterConfig {
   }
 };
 
-enum class NodeState : uint32_t {
-  kAbsent,      // Holds no lock, and its journal needs no replay.
+enum class NodeState : uint16_t {
+  kAbsent,      // Holds no cluster lock, and its journal needs no replay.
   kActive,      // Admitted with `generation`.
   kRecovering,  // Expelled. Its locks stay held until its journal has been replayed.
   kRejoining,   // Its admission has ended, and it is expected back. Only its file locks stay held.
@@ -74,7 +74,14 @@ enum class NodeState : uint32_t {
 inline constexpr uint32_t kEarlierBootFlag = 1U << 31;
 
 struct NodeEntry {
+  NodeEntry() = default;
+  NodeEntry(NodeState initial_state, uint32_t initial_generation)
+      : state(initial_state), generation(initial_generation) {}
+
   NodeState state = NodeState::kAbsent;
+  // Nonzero for an absent node whose holders may still run. A lock server that has its file locks
+  // goes on enforcing them. Safety does not depend on that, since the node must reclaim each one.
+  uint16_t retains_file_locks = 0;
   uint32_t generation = 0;
 
   bool operator==(const NodeEntry&) const = default;

@@ -58,7 +58,7 @@ TEST_F(AbsentNodeTest, UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothi
 class UnprovableLockTest : public ClusterTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(UnprovableLockTest, HolderIsKilledOnlyIfItsLockWasTaken) {
-  start_cluster({.node_count = 2, .lock_server_count = 1});
+  start_cluster({.node_count = 2, .lock_server_count = 1, .lease = kShortLease});
   const Path marker = get_directory() / "locked";
   Subprocess holder({"flock", get_mount(0) / "lock", "sh", "-c", R"(touch "$0"; cat)", marker});
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));

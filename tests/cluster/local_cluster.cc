@@ -128,6 +128,9 @@ void ClusterTest::start_cluster(const ClusterShape& shape) {
   if (shape.buffers_writes) {
     command.emplace_back("--buffered-writes=on");
   }
+  if (!shape.lease.empty()) {
+    command.push_back("--lease=" + shape.lease);
+  }
   if (!shape.clock_mode.empty()) {
     command.push_back("--clock-mode=" + shape.clock_mode);
   }

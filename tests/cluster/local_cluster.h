@@ -37,7 +37,11 @@ struct ClusterShape {
   bool serves_rename_ioctl = false;
   std::string clock_mode;  // Empty for the default.
   bool buffers_writes = false;
+  std::string lease;  // Empty for the default.
 };
+
+// For a test that waits 15 leases for the file locks of a silent node.
+inline constexpr const char* kShortLease = "1s";
 
 class ClusterTest : public testing::Test {
  protected:

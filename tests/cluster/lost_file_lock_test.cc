@@ -123,7 +123,8 @@ class LostFileLockTest : public ClusterTest {
     start_cluster({.node_count = 2,
                    .lock_server_count = 2,
                    .mounts_per_node = 2,
-                   .serves_rename_ioctl = true});
+                   .serves_rename_ioctl = true,
+                   .lease = kShortLease});
     for (const char* name : {"lock", "journal", "first", "second"}) {
       write_file(get_mount(1) / name, "valid");
     }

@@ -401,14 +401,17 @@ TEST_F(RestartTest, CrashesOfProcessesThatHaveServedKeepTheMount) {
 }
 
 // In each script, the process that set the lock has exited.
-TEST_F(RestartTest, LockHoldersAreKilled) {
+TEST_F(RestartTest, LockHoldersAreKilledIfTheSuccessorIsTooLate) {
   start_cluster({.node_count = 2, .lock_server_count = 1});
   const auto idle = start_script(R"(exec 9>lock; flock -s 9; : >"$0"; read line; mkdir stale)");
   const auto closer =
       start_script(R"(exec 9>lock; flock -s 9; : >"$0"; read line; exec 9>&-; mkdir stale)");
   const auto unlocker =
       start_script(R"(exec 9>lock; flock -s 9; flock -u 9; : >"$0"; read line; mkdir valid)");
-  crash_node_process("node-0");
+  pause_process("supervisor-0");
+  ASSERT_EQ(kill(get_process_id("node-0"), SIGKILL), 0);
+  EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
+  signal_process("supervisor-0", SIGCONT);
   EXPECT_EQ(closer->wait_for_exit(60s).exit_code, kKilledExitCode);
   EXPECT_EQ(idle->wait_for_exit(60s).exit_code, kKilledExitCode);
   EXPECT_EQ(unlocker->wait_for_exit(60s).exit_code, 0);

@@ -147,14 +147,15 @@ TEST_F(SupervisorDeathTest, CallerWaitsKillablyWhileNoProcessRuns) {
   EXPECT_EQ(wait_for_result(call, 60s), 0);
 }
 
-TEST_F(SupervisorDeathTest, LockHolderIsKilled) {
+TEST_F(SupervisorDeathTest, LockHolderKeepsItsLock) {
   start_service();
-  Subprocess holder({"sh", "-c", R"(exec 9>"$1/lock"; flock 9; : >"$0/locked"; exec sleep 600)",
+  Subprocess holder({"sh", "-c", R"(exec 9>"$1/lock"; flock 9; : >"$0/locked"; exec cat)",
                      get_directory(), get_mount(1)});
   ASSERT_TRUE(wait_until([&] { return fs::exists(get_directory() / "locked"); }));
   kill_all_service_processes();
   expect_both_mounts_to_work();
-  EXPECT_EQ(holder.wait_for_exit(60s).exit_code, 128 + SIGKILL);
+  EXPECT_EQ(run_command({"flock", "--nonblock", get_mount(0) / "lock", "true"}).exit_code, 1);
+  EXPECT_EQ(holder.wait_for_exit(60s).exit_code, 0);
 }
 
 TEST_F(SupervisorDeathTest, CallsWaitWhileTheConfigurationIsInvalid) {

@@ -15,7 +15,7 @@ TEST_F(SurvivingLockHolderTest, CloseDoesNotEndTheLossOfAnotherUsersLock) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "changing the user requires root";
   }
-  start_cluster({.node_count = 2});
+  start_cluster({.node_count = 2, .lease = kShortLease});
   const Path marker = get_directory() / "locked";
   constexpr const char* kScript = R"sh(
 exec 9>"$1/lock"
@@ -39,7 +39,7 @@ TEST_F(SurvivingLockHolderTest, RestartOfTheNodeProcessDoesNotEndTheLoss) {
   if (geteuid() != 0) {
     GTEST_SKIP() << "changing the user requires root";
   }
-  start_cluster({.node_count = 2});
+  start_cluster({.node_count = 2, .lease = kShortLease});
   constexpr const char* kScript = R"sh(
 exec 9>"$1/lock"
 setpriv --reuid=5001 flock 9 && touch "$0/locked"
@@ -165,7 +165,7 @@ TEST_F(SurvivingLockHolderTest, ProcessThatReopensTheLockFileDuringTheScanIsUnaf
   if (geteuid() != 0) {
     GTEST_SKIP() << "duplicating another process's descriptor requires root";
   }
-  start_cluster({.node_count = 1, .lock_server_count = 1});
+  start_cluster({.node_count = 2, .lock_server_count = 1});
   write_file(get_mount(0) / "lock", "");
   const Path marker = get_directory() / "ready";
   // Closing an O_PATH descriptor sends no request, so the loop never waits for the node.
@@ -186,7 +186,11 @@ os.mkdir(sys.argv[2] + "/valid")
     Subprocess holder({"flock", "--no-fork", get_mount(0) / "lock", "sh", "-c",
                        R"(: >"$0"; exec sleep 600)", marker});
     ASSERT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
-    crash_node_process("node-0");
+    // The paused supervisor starts no successor in time.
+    pause_process("supervisor-0");
+    ASSERT_EQ(kill(std::stoi(read_file(get_directory() / "run" / "node-0.pid")), SIGKILL), 0);
+    EXPECT_EQ(run_command({"flock", get_mount(1) / "lock", "true"}).exit_code, 0);
+    signal_process("supervisor-0", SIGCONT);
     EXPECT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
   }
   EXPECT_EQ(reader.wait_for_exit().error_output, "");
@@ -196,7 +200,7 @@ os.mkdir(sys.argv[2] + "/valid")
 class InheritedMappingTest : public ClusterTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(InheritedMappingTest, ChildThatInheritedOnlyAnUnreadMappingCannotWrite) {
-  start_cluster({.node_count = 2});
+  start_cluster({.node_count = 2, .lease = kShortLease});
   write_file(get_mount(0) / "lock", "x");
   const Path marker = get_directory() / "locked";
   const std::string lock_script = R"py(

@@ -201,25 +201,17 @@ TEST_F(UpgradeTest, SettingThatTheClusterRefusesIsRolledBack) {
   write_file(get_config_path(), config);
 }
 
-TEST_F(UpgradeTest, ReloadWaitsForTheEndOfFileLocksUnlessItIsForced) {
+TEST_F(UpgradeTest, InterruptedReloadIsCancelled) {
   install_file(installed_program, make_next_build());
-  const auto first_holder = start_holder({"flock", "--no-fork", get_mount(1) / "file"}, "exec cat");
+  pause_process("node-1");
   {
     Subprocess reload(make_reload_command());
     ASSERT_TRUE(wait_for_log("node-1", "a reload waits"));
     reload.send_signal(SIGKILL);
   }
   ASSERT_TRUE(wait_for_log("node-1", "the reload is cancelled"));
-  EXPECT_EQ(first_holder->wait_for_exit().exit_code, 0);
+  signal_process("node-1", SIGCONT);
   expect_mount_to_work(own_version);
-
-  const auto second_holder =
-      start_holder({"flock", "--no-fork", get_mount(1) / "file"}, "exec sleep 60");
-  CommandLine forced = make_reload_command();
-  forced.emplace_back("--force");
-  run_checked_command(forced);
-  expect_mount_to_work("next");
-  EXPECT_EQ(second_holder->wait_for_exit().exit_code, 128 + SIGKILL);
 }
 
 // The parameter is the order in which the node, the lock server and the block server are upgraded.
@@ -229,6 +221,7 @@ TEST_P(ProtocolUpgradeTest, CallsWaitUntilAllProcessesAgree) {
   terminate_process("node-0");
   const auto reader =
       start_holder({"sh", "-c", R"(exec "$@" 3<"$0")", get_mount(1) / "file"}, "cat; cat <&3");
+  const auto holder = start_holder({"flock", "--no-fork", get_mount(1) / "file"}, "exec cat");
   install_file(installed_program, make_next_build([](Versions& versions) {
                  ++versions.lock_protocol;
                  ++versions.block_extension;
@@ -250,6 +243,8 @@ TEST_P(ProtocolUpgradeTest, CallsWaitUntilAllProcessesAgree) {
   EXPECT_EQ(wait_for_result(call, 60s), 0);
   expect_mount_to_work("next");
   EXPECT_EQ(reader->wait_for_exit().output, "data");
+  EXPECT_EQ(run_command({"flock", "--nonblock", get_mount(1) / "file", "true"}).exit_code, 1);
+  EXPECT_EQ(holder->wait_for_exit().exit_code, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Orders, ProtocolUpgradeTest, testing::Values("nlb", "lbn", "bnl"));

@@ -314,6 +314,17 @@ TEST_F(Checker, StallCountsForSurvivorsOnly) {
   EXPECT_EQ(find_violated_rules(), Rules{"stall"});
 }
 
+TEST_F(Checker, FileLockMayWaitForASilentNodeButNotForOneThatHasEnded) {
+  options.max_stall = 3 * kSecond;
+  add_record({1, 2000, 8500}, {.kind = Kind::kIncrement, .value = 0});
+  faults = "1 6 stop node-0\n3 3 fence node-0";
+  EXPECT_EQ(find_violated_rules(), Rules{});
+  for (const char* fault : {"1 5 stop node-0\n3 3 fence node-0", "1 6 kill node-0"}) {
+    faults = fault;
+    EXPECT_EQ(find_violated_rules(), Rules{"stall"}) << fault;
+  }
+}
+
 TEST_F(Checker, StallExcludesOnlyTheHostDelaysWithinIt) {
   options.max_stall = 3 * kSecond;
   faults = "1 6 stop node-0\n3 3 fence node-0";
@@ -381,7 +392,9 @@ TEST_F(Checker, LockHolderIsKilledOnlyAfterAFenceOrCrashOfItsFaultyNode) {
   }
   for (const char* other_fault :
        {"", "1 2 stop node-0", "1 4 partition lock-0", "1 4 kill block\n4 4 fence node-0",
-        "1 4 stop node-1\n3 3 fence node-1", "6 9 stop node-0\n8 8 fence node-0"}) {
+        "1 4 stop node-1\n3 3 fence node-1", "6 9 stop node-0\n8 8 fence node-0",
+        "1 4 stop node-0 by reload\n3 3 fence node-0",
+        "1 4 stop node-0 by SIGKILL of the node process\n3 3 fence node-0"}) {
     faults = other_fault;
     EXPECT_EQ(find_violated_rules(), Rules{"lock-holder-killed"}) << other_fault;
   }

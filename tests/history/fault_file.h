@@ -38,6 +38,8 @@ struct Target {
 inline constexpr std::string_view kPlannedStopDetail = "by SIGTERM";
 // The detail of a stop in which the node gave up its admission, and so needed no fence.
 inline constexpr std::string_view kReloadDetail = "by reload";
+// The detail of a stop that lasts until the supervisor has replaced the node's process.
+inline constexpr std::string_view kProcessKillDetail = "by SIGKILL of the node process";
 
 struct Fault {
   bool is_injected() const { return kind < FaultKind::kFence; }

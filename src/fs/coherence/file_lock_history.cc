@@ -21,6 +21,22 @@ uint64_t hash_admission(Registration admission) {
 
 }  // namespace
 
+void FileLockHistory::track_baseline(const FileLockBaseline& inherited_baseline,
+                                     BaselineHandler on_change) {
+  baseline_ = inherited_baseline;
+  on_baseline_change_ = std::move(on_change);
+}
+
+void FileLockHistory::record_journal_id(uint64_t journal_id) {
+  baseline_.journal_id = journal_id;
+  on_baseline_change_(baseline_);
+}
+
+void FileLockHistory::clear() {
+  on_baseline_change_ = std::exchange(*this, {}).on_baseline_change_;
+  on_baseline_change_(baseline_);
+}
+
 Task<> FileLockHistory::follow_views(ViewTracker& views) {
   for (;; co_await views.wait_for_change()) {
     observe_view(views.get_view());
@@ -45,8 +61,8 @@ void FileLockHistory::observe_view(const View& view) {
     admission_view_counts_.erase(std::ranges::min_element(
         admission_view_counts_, {}, [](const auto& entry) { return entry.second; }));
   }
-  if (baseline_ && view.is_member(baseline_->admission)) {
-    baseline_->view = view;
+  if (baseline_.exists()) {
+    set_baseline(view, baseline_.admission);
   }
 }
 
@@ -64,35 +80,53 @@ void FileLockHistory::record_success(const View& view, const FileLockMessage& re
 
 void FileLockHistory::set_baseline(const View& view, Registration admission) {
   if (view.is_member(admission)) {
-    baseline_ = {admission, view};
+    baseline_.admission = admission;
+    baseline_.view = view;
+    on_baseline_change_(baseline_);
   }
 }
 
 bool FileLockHistory::has_shard_changed(const View& view, FileLockKey key) const {
   const uint32_t index = key.get_shard_index();
-  return baseline_ && (view.boot_id != baseline_->view.boot_id ||
-                       view.shards[index] != baseline_->view.shards[index]);
+  return baseline_.exists() && (view.boot_id != baseline_.view.boot_id ||
+                                view.shards[index] != baseline_.view.shards[index]);
 }
 
-Task<bool> FileLockHistory::confirm_unused(TransactionContext& session, FileLockKey key,
-                                           FileLockType type) const {
+Task<FileLockHistory::UsageBySlot> FileLockHistory::read_usage(TransactionContext& session) const {
   const View& view = session.node.membership->get_view_tracker().get_view();
-  if (!baseline_ || view.record_id != baseline_->view.record_id) {
-    co_return false;
-  }
-  const View& baseline = baseline_->view;
+  const View& baseline = baseline_.view;
+  UsageBySlot usage;
+  const auto read_slot = [&](uint32_t slot) -> Task<> {
+    const FileLockUsage record = co_await FileLockUsage::read_record(session, slot);
+    usage.emplace(slot, record);
+  };
+  TaskScope reads;
   for (uint32_t slot = 0; slot < session.superblock.slot_count; ++slot) {
     const bool has_stayed_absent =
         baseline.nodes[slot].state != NodeState::kActive &&
         view.nodes[slot].state == NodeState::kAbsent &&
         view.hash_last_registration(slot) == baseline.hash_last_registration(slot);
-    if (slot == session.node.options.node_id || has_stayed_absent ||
-        !co_await has_recorded_conflict(session, slot, key, type, get_view_version(baseline))) {
+    if (slot != session.node.options.node_id && !has_stayed_absent) {
+      reads.spawn(read_slot(slot));
+    }
+  }
+  co_await reads.join();
+  co_return usage;
+}
+
+Task<bool> FileLockHistory::confirm_unused(TransactionContext& session, const UsageBySlot& usage,
+                                           FileLockKey key, FileLockType type) const {
+  const View& view = session.node.membership->get_view_tracker().get_view();
+  if (!baseline_.exists() || view.record_id != baseline_.view.record_id) {
+    co_return false;
+  }
+  for (const auto& [slot, record] : usage) {
+    if (!record.has_conflict(key, type, get_view_version(baseline_.view))) {
       continue;
     }
     if (!co_await session.locks->broadcast(
             SlotAllocator::get_resource(session.superblock, slot),
-            hash_admission(baseline_->admission) | hash_lock(key, type))) {
+            hash_admission(baseline_.admission) | hash_lock(key, type))) {
       co_return false;
     }
   }

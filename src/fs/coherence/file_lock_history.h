@@ -20,8 +20,29 @@ namespace tandemfs {
 
 struct TransactionContext;
 
+// From when a node must show that its expired locks were unused. All zeros before its first
+// session.
+struct FileLockBaseline {
+  uint64_t journal_id = 0;  // Of the node's latest journal.
+  Registration admission;
+  View view;  // The last that the node has seen with `admission`.
+
+  bool exists() const { return view.epoch != 0; }
+};
+
 class FileLockHistory {
  public:
+  using BaselineHandler = std::function<void(const FileLockBaseline&)>;
+  using UsageBySlot = std::map<uint32_t, FileLockUsage>;
+
+  // Continues from the baseline of the node's previous process. `on_change` gets each later one.
+  void track_baseline(const FileLockBaseline& inherited_baseline, BaselineHandler on_change);
+  // Returns 0 before the first record_journal_id.
+  uint64_t get_journal_id() const { return baseline_.journal_id; }
+  void record_journal_id(uint64_t journal_id);
+  // For when another process may have locked files under this node id.
+  void clear();
+
   Task<> follow_views(ViewTracker& views);
   // `request` has succeeded, and `view` is the node's newest.
   void record_success(const View& view, const FileLockMessage& request);
@@ -32,22 +53,22 @@ class FileLockHistory {
   ViewVersion get_obsolete_version() const { return obsolete_version_; }
   // Whether the server that had the record of `key` at the baseline may have been replaced.
   bool has_shard_changed(const View& view, FileLockKey key) const;
-  // Whether, from the baseline until this call, no other node's request for `key` that conflicts
-  // with `type` has succeeded. It may wait for another node, so the caller needs a timeout.
-  Task<bool> confirm_unused(TransactionContext& session, FileLockKey key, FileLockType type) const;
+  // Reads the record of each other slot that may have had a node since the baseline.
+  Task<UsageBySlot> read_usage(TransactionContext& session) const;
+  // Whether, from the baseline until the call of read_usage, no other node's request for `key` that
+  // conflicts with `type` has succeeded. It may wait for another node, so the caller needs a
+  // timeout.
+  Task<bool> confirm_unused(TransactionContext& session, const UsageBySlot& usage, FileLockKey key,
+                            FileLockType type) const;
   // Answers a broadcast of confirm_unused.
   Task<bool> handle_query(TransactionContext& session, ResourceId resource,
                           uint64_t argument) const;
 
  private:
-  struct Baseline {
-    Registration admission;
-    View view;  // The last that the node has seen with `admission`.
-  };
-
   void observe_view(const View& view);
 
-  std::optional<Baseline> baseline_;
+  FileLockBaseline baseline_;
+  BaselineHandler on_baseline_change_ = [](const FileLockBaseline& /*baseline*/) {};
   ViewVersion view_version_;
   ViewVersion obsolete_version_;
   uint32_t view_count_ = 0;

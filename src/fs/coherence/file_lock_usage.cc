@@ -48,18 +48,20 @@ uint64_t compute_sector_checksum(const Superblock& superblock, const FileLockUsa
                           superblock.volume_id);
 }
 
+// Returns nullopt for a damaged sector.
+std::optional<FileLockUsageSector> decode_sector(const Superblock& superblock, ByteSpan bytes) {
+  const auto sector = ByteReader(bytes).read_struct<FileLockUsageSector>().value();
+  const bool is_valid = sector.checksum == compute_sector_checksum(superblock, sector) ||
+                        std::ranges::all_of(bytes, std::logical_not());
+  return is_valid ? std::optional(sector) : std::nullopt;
+}
+
 // Evaluates to nullopt for an unreadable or damaged sector.
 Task<std::optional<FileLockUsageSector>> read_sector(BufferContext& session, uint32_t slot,
                                                      uint64_t sector_index) {
   const Result<Bytes> bytes = co_await session.device->read(
       get_sector_address(session.superblock, slot, sector_index), kSectorBytes);
-  if (!bytes) {
-    co_return std::nullopt;
-  }
-  const auto sector = ByteReader(*bytes).read_struct<FileLockUsageSector>().value();
-  const bool is_valid = sector.checksum == compute_sector_checksum(session.superblock, sector) ||
-                        std::ranges::all_of(*bytes, std::logical_not());
-  co_return is_valid ? std::optional(sector) : std::nullopt;
+  co_return bytes ? decode_sector(session.superblock, *bytes) : std::nullopt;
 }
 
 bool contains_use(const FileLockUsageSector& sector, BitPosition position, FileLockType type,
@@ -76,14 +78,24 @@ bool is_half_full(const FileLockUsageSector& sector) {
 
 }  // namespace
 
-Task<bool> has_recorded_conflict(BufferContext& session, uint32_t slot, FileLockKey key,
-                                 FileLockType type, ViewVersion version) {
+Task<FileLockUsage> FileLockUsage::read_record(BufferContext& session, uint32_t slot) {
+  const Result<Bytes> bytes = co_await session.device->read(
+      get_sector_address(session.superblock, slot, 0), kFileLockUsageSectorCount * kSectorBytes);
+  FileLockUsage usage;
+  for (size_t index = 0; bytes && index < kFileLockUsageSectorCount; ++index) {
+    usage.sectors_[index] = decode_sector(
+        session.superblock, ByteSpan(*bytes).subspan(index * kSectorBytes, kSectorBytes));
+  }
+  co_return usage;
+}
+
+bool FileLockUsage::has_conflict(FileLockKey key, FileLockType type, ViewVersion version) const {
   const BitPosition position(key);
-  const auto sector = co_await read_sector(session, slot, position.sector_index);
+  const std::optional<FileLockUsageSector>& sector = sectors_[position.sector_index];
   const uint8_t conflict_bit =
       type == FileLockType::kExclusive ? kConflictsWithExclusive : kConflictsWithShared;
-  co_return !sector || sector->erased_version > version ||
-      (sector->last_version > version && (position.get_bits(*sector) & conflict_bit) != 0);
+  return !sector || sector->erased_version > version ||
+         (sector->last_version > version && (position.get_bits(*sector) & conflict_bit) != 0);
 }
 
 bool FileLockUsageWriter::is_recorded(const View& view, FileLockKey key, FileLockType type) const {

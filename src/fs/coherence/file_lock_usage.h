@@ -34,10 +34,19 @@ struct FileLockUsageSector {
   std::array<uint8_t, kSectorBytes - 40> bitmap{};
 };
 
-// Whether `slot` may have had a success for `key` that conflicts with a lock of `type`, under a
-// view after `version`.
-Task<bool> has_recorded_conflict(BufferContext& session, uint32_t slot, FileLockKey key,
-                                 FileLockType type, ViewVersion version);
+// The record of one slot, as it was during one read.
+class FileLockUsage {
+ public:
+  static Task<FileLockUsage> read_record(BufferContext& session, uint32_t slot);
+
+  // Whether the slot may have had a success for `key` that conflicts with a lock of `type`, under a
+  // view after `version`.
+  bool has_conflict(FileLockKey key, FileLockType type, ViewVersion version) const;
+
+ private:
+  // Nullopt for an unreadable or damaged sector.
+  std::array<std::optional<FileLockUsageSector>, kFileLockUsageSectorCount> sectors_;
+};
 
 // Writes the record of the node's own slot during one session.
 class FileLockUsageWriter {

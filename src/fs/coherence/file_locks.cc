@@ -13,11 +13,12 @@
 namespace tandemfs {
 namespace {
 
-constexpr size_t kMaxConcurrentReclaimCount = 1024;
-// Outlasts the recovery of a node that is asked.
+constexpr size_t kReclaimBatchSize = 1024;
+// For each batch. Outlasts the recovery of a node that is asked.
 constexpr int kProposalTimeoutLeases = 2;
 
 Counter lost_holder_count("fs.lost_file_lock_holders");
+Counter inherited_holder_count("fs.inherited_file_lock_holders");
 Counter reclaimed_holder_count("fs.reclaimed_file_lock_holders");
 Counter confirmed_proposal_count("fs.confirmed_file_lock_proposals");
 Counter visited_holder_count("fs.file_lock_holders_visited_at_close");
@@ -33,6 +34,20 @@ const RangeSet& get_held_ranges(const CoherenceContext& session, const FileLockR
 
 FileLockRequest make_unlock_request(const FileLockOwner& owner) {
   return {.inode = owner.inode, .kind = owner.kind, .lock = {.owner = owner.id}};
+}
+
+bool is_expired(const CoherenceContext& session, const FileLockOwner& owner) {
+  return session.locks->get_file_locks().is_expired(owner.get_key(), owner.id);
+}
+
+// Runs the tasks concurrently.
+Task<> run_for_each_owner(std::span<const FileLockOwner> owners,
+                          std::function<Task<>(FileLockOwner)> create_task) {
+  TaskScope tasks;
+  for (const FileLockOwner& owner : owners) {
+    tasks.spawn(create_task(owner));
+  }
+  co_await tasks.join();
 }
 
 // An exclusive lock may protect other files, so it waits for the changes to all of them.
@@ -92,6 +107,77 @@ FileLocks::FileLocks(SessionProvider& sessions)
   });
   node.file_locks.set_probe_handler(
       [this](const FileLockMessage& probe) { waits_.spawn(answer_probe(probe)); });
+  if (node.options.restart_recorder != nullptr) {
+    store_ = &node.options.restart_recorder->get_file_lock_store();
+    node.file_lock_history.track_baseline(store_->get_baseline(),
+                                          std::bind_front(&FileLockStore::record_baseline, store_));
+    inherit_locks();
+  }
+}
+
+void FileLocks::inherit_locks() {
+  NodeFileLocks& table = sessions_.get_node().file_locks;
+  std::map<std::pair<FileLockKey, uint64_t>, std::vector<FileLockRange>> ranges_by_owner;
+  const std::vector<FileLockRange> ranges = store_->list_ranges();
+  for (const FileLockRange& range : ranges) {
+    ranges_by_owner[{range.key, range.owner}].push_back(range);
+  }
+  std::set<FileLockOwner> lost_owners;
+  for (const auto& [owner, handle, uid, process_id, thread_id, is_lost] : store_->list_holders()) {
+    if (!ranges_by_owner.contains({owner.get_key(), owner.id})) {
+      store_->erase_holder(owner, handle);  // Its first lock or its last unlock was in progress.
+      continue;
+    }
+    Holder& holder = holders_[owner];
+    holder.handles.insert(handle);
+    holder.uid = uid;
+    holder.process_id = process_id;
+    holder.thread_id = thread_id;
+    holder.wait_for_releases = std::bind_front(&FileLocks::wait_for_inherited_releases, this);
+    owners_by_handle_.emplace(handle, owner);
+    if (is_lost) {
+      lost_owners.insert(owner);
+    }
+  }
+  for (const auto& [owner, holder] : holders_) {
+    const bool is_lost = lost_owners.contains(owner);
+    for (const FileLockRange& range : ranges_by_owner.at({owner.get_key(), owner.id})) {
+      table.restore_lock(range.key,
+                         {owner.id, {range.start, range.end}, holder.process_id, range.type},
+                         /*is_expired=*/is_lost);
+    }
+    if (is_lost) {
+      record_loss(owner);
+    }
+  }
+  inherited_holder_count.add(holders_.size());
+  table.attach_recorder(*store_, ranges);
+}
+
+Task<> FileLocks::wait_for_inherited_releases() { co_await has_inherited_releases_.wait(); }
+
+void FileLocks::store_holder(const FileLockOwner& owner, uint64_t handle, bool is_lost) {
+  if (store_ != nullptr) {
+    const Holder& holder = holders_.at(owner);
+    store_->record_holder(
+        {owner, handle, holder.uid, holder.process_id, holder.thread_id, is_lost});
+  }
+}
+
+void FileLocks::store_loss(const FileLockOwner& owner, bool is_lost) {
+  for (const uint64_t handle : holders_.at(owner).handles) {
+    store_holder(owner, handle, is_lost);
+  }
+}
+
+void FileLocks::record_loss(const FileLockOwner& owner) {
+  const Holder& holder = holders_.at(owner);
+  if (!lost_locks_.contains(owner.inode)) {
+    spdlog::warn("user {} lost a file lock on inode {}", holder.uid, owner.inode.number);
+  }
+  lost_holder_count.add();
+  store_loss(owner, /*is_lost=*/true);
+  lost_locks_.add_lock(owner, holder);
 }
 
 std::string FileLocks::get_node_name() const {
@@ -104,78 +190,108 @@ uint64_t FileLocks::create_handle() { return ++sessions_.get_node().last_file_ha
 
 // holders_ does not change meanwhile, because the session serves no call yet.
 Task<> FileLocks::reclaim_locks(CoherenceContext& session) {
-  const Instant deadline = get_time() + kProposalTimeoutLeases * session.node.options.cluster.lease;
-  TaskScope reclaims;
-  size_t reclaim_count = 0;
+  std::vector<FileLockOwner> owners;
   for (const auto& [owner, holder] : holders_) {
-    if (session.locks->get_file_locks().is_expired(owner.get_key(), owner.id) &&
-        !lost_locks_.contains(owner)) {
-      reclaims.spawn(reclaim_lock(session, owner, deadline));
-      if (++reclaim_count % kMaxConcurrentReclaimCount == 0) {
-        co_await reclaims.join();
-      }
+    if (is_expired(session, owner) && !lost_locks_.contains(owner)) {
+      owners.push_back(owner);
     }
   }
-  co_await reclaims.join();
+  bool may_propose = true;
+  for (std::span<const FileLockOwner> remaining_owners = owners; !remaining_owners.empty();) {
+    const size_t count = std::min(remaining_owners.size(), kReclaimBatchSize);
+    may_propose &= co_await reclaim_batch(session, remaining_owners.first(count), may_propose);
+    remaining_owners = remaining_owners.subspan(count);
+  }
   co_await lost_locks_.terminate_former_holders(session.node.options.cluster.lease);
 }
 
-Task<bool> FileLocks::propose_lock(CoherenceContext& session, FileLockOwner owner) {
+Task<bool> FileLocks::reclaim_batch(CoherenceContext& session,
+                                    std::span<const FileLockOwner> owners, bool may_propose) {
   const View& view = session.node.membership->get_view_tracker().get_view();
-  const FileLockKey key = owner.get_key();
-  const ShardEntry shard = view.shards[key.get_shard_index()];
+  const auto reclaim = std::bind_front(&FileLocks::reclaim_lock, this, std::ref(session));
+  co_await run_for_each_owner(owners, reclaim);
+  std::vector<FileLockOwner> proposed_owners;
+  for (const FileLockOwner& owner : owners) {
+    if (may_propose && is_expired(session, owner) &&
+        session.node.file_lock_history.has_shard_changed(view, owner.get_key())) {
+      proposed_owners.push_back(owner);
+    }
+  }
+  std::vector<FileLockOwner> confirmed_owners;
+  bool is_finished = true;
+  if (!proposed_owners.empty()) {
+    is_finished =
+        (co_await run_with_timeout(propose_locks(session, proposed_owners, confirmed_owners),
+                                   kProposalTimeoutLeases * session.node.options.cluster.lease))
+            .has_value();
+    co_await run_for_each_owner(confirmed_owners, reclaim);
+  }
+  for (const FileLockOwner& owner : owners) {
+    if (is_expired(session, owner)) {
+      record_loss(owner);
+    }
+  }
+  co_return is_finished || !confirmed_owners.empty();
+}
+
+Task<> FileLocks::reclaim_lock(CoherenceContext& session, FileLockOwner owner) {
+  // The server's record proves nothing if an interrupted rejoin has proposed it.
+  if (holders_.at(owner).has_unconfirmed_proposal) {
+    co_return;
+  }
+  // A record that was erased between two proposals lacks the first range.
   FileLockRequest request = make_unlock_request(owner);
-  FileLockType max_type = FileLockType::kShared;
+  request.lock.range =
+      get_held_ranges(session, request).find_segment({}, FileLockType::kShared).value().range;
+  if (is_success(co_await send_request(session, FileLockOperation::kReclaim, request))) {
+    reclaimed_holder_count.add();
+  }
+}
+
+Task<> FileLocks::propose_locks(CoherenceContext& session, std::span<const FileLockOwner> owners,
+                                std::vector<FileLockOwner>& confirmed_owners) {
+  std::vector<FileLockOwner> recorded_owners;
+  const auto propose = [&](FileLockOwner owner) -> Task<> {
+    holders_.at(owner).has_unconfirmed_proposal = true;
+    store_loss(owner, /*is_lost=*/true);
+    if (co_await propose_ranges(session, owner)) {
+      recorded_owners.push_back(owner);
+    }
+  };
+  co_await run_for_each_owner(owners, propose);
+  // The servers' records cover the time since the proposals, and this read the time before.
+  const FileLockHistory& history = session.node.file_lock_history;
+  const FileLockHistory::UsageBySlot usage = co_await history.read_usage(session);
+  const auto confirm = [&](FileLockOwner owner) -> Task<> {
+    const FileLockType type =
+        get_held_ranges(session, make_unlock_request(owner)).has_exclusive_segment()
+            ? FileLockType::kExclusive
+            : FileLockType::kShared;
+    if (co_await history.confirm_unused(session, usage, owner.get_key(), type)) {
+      confirmed_proposal_count.add();
+      holders_.at(owner).has_unconfirmed_proposal = false;
+      store_loss(owner, /*is_lost=*/false);
+      confirmed_owners.push_back(owner);
+    }
+  };
+  co_await run_for_each_owner(recorded_owners, confirm);
+}
+
+Task<bool> FileLocks::propose_ranges(CoherenceContext& session, FileLockOwner owner) {
+  const View& view = session.node.membership->get_view_tracker().get_view();
+  const uint32_t shard_index = owner.get_key().get_shard_index();
+  const ShardEntry shard = view.shards[shard_index];
+  FileLockRequest request = make_unlock_request(owner);
   const auto segments = get_held_ranges(session, request).list_segments({});
   for (const auto& [range, type] : segments) {
     request.lock = {owner.id, range, holders_.at(owner).process_id, type};
-    max_type = std::max(max_type, type);
     if (type != FileLockType::kUnlocked &&
         !is_success(co_await send_request(session, FileLockOperation::kPropose, request))) {
       co_return false;
     }
   }
   // A server that has started meanwhile would have only some of the ranges.
-  if (view.shards[key.get_shard_index()] != shard) {
-    co_return false;
-  }
-  co_return co_await session.node.file_lock_history.confirm_unused(session, key, max_type);
-}
-
-Task<> FileLocks::reclaim_lock(CoherenceContext& session, FileLockOwner owner,
-                               Instant proposal_deadline) {
-  const View& view = session.node.membership->get_view_tracker().get_view();
-  // A record that was erased between two proposals lacks the first range.
-  FileLockRequest request = make_unlock_request(owner);
-  request.lock.range =
-      get_held_ranges(session, request).find_segment({}, FileLockType::kShared).value().range;
-  const auto send_reclaim = [&] {
-    return send_request(session, FileLockOperation::kReclaim, request);
-  };
-  Holder& holder = holders_.at(owner);
-  bool is_held = false;
-  // The server's record proves nothing if an interrupted rejoin has proposed it.
-  if (!holder.has_unconfirmed_proposal) {
-    is_held = is_success(co_await send_reclaim());
-    holder.has_unconfirmed_proposal =
-        !is_held && session.node.file_lock_history.has_shard_changed(view, owner.get_key());
-  }
-  if (holder.has_unconfirmed_proposal && get_time() < proposal_deadline &&
-      (co_await run_with_timeout(propose_lock(session, owner), proposal_deadline - get_time()))
-          .value_or(false)) {
-    confirmed_proposal_count.add();
-    holder.has_unconfirmed_proposal = false;
-    is_held = is_success(co_await send_reclaim());
-  }
-  if (is_held) {
-    reclaimed_holder_count.add();
-    co_return;
-  }
-  if (!lost_locks_.contains(owner.inode)) {
-    spdlog::warn("user {} lost a file lock on inode {}", holder.uid, owner.inode.number);
-  }
-  lost_holder_count.add();
-  lost_locks_.add_lock(owner, holder);
+  co_return view.shards[shard_index] == shard;
 }
 
 Task<Result<FileLockMessage>> FileLocks::send_request(CoherenceContext& session,
@@ -227,35 +343,14 @@ Status FileLocks::record_grant(const FileLockRequest& request) {
   holder.process_id = request.lock.process_id;
   holder.thread_id = request.thread_id;
   owners_by_handle_.emplace(request.handle, get_owner(request));
-  if (RestartRecorder* const recorder = sessions_.get_node().options.restart_recorder) {
-    recorder->record_lock_holder(
-        {get_owner(request), request.handle, holder.uid, holder.process_id, holder.thread_id});
-  }
+  store_holder(get_owner(request), request.handle, lost_locks_.contains(get_owner(request)));
   return {};
-}
-
-void FileLocks::inherit_lost_locks(std::span<const LockHolderRecord> records) {
-  for (const auto& [owner, handle, uid, process_id, thread_id] : records) {
-    Holder& holder = holders_[owner];
-    holder.handles.insert(handle);
-    holder.uid = uid;
-    holder.process_id = process_id;
-    holder.thread_id = thread_id;
-    owners_by_handle_.emplace(handle, owner);
-  }
-  for (const auto& [owner, holder] : holders_) {
-    lost_holder_count.add();
-    lost_locks_.add_lock(owner, holder);
-    if (recorder_ != nullptr) {
-      std::ignore = recorder_->record_holder(owner, holder.thread_id);
-    }
-  }
 }
 
 void FileLocks::erase_holder_handle(const FileLockOwner& owner, uint64_t handle) {
   owners_by_handle_.erase({handle, owner});
-  if (RestartRecorder* const recorder = sessions_.get_node().options.restart_recorder) {
-    recorder->erase_lock_holder(owner, handle);
+  if (store_ != nullptr) {
+    store_->erase_holder(owner, handle);
   }
 }
 
@@ -413,9 +508,6 @@ Task<> FileLocks::answer_probe(FileLockMessage probe) {
 }
 
 Task<> FileLocks::lower_lock(CoherenceContext& session, FileLockRequest request) {
-  if (get_held_ranges(session, request).empty()) {
-    erase_holder(get_owner(request));  // See inherit_lost_locks.
-  }
   const FileLockType type = request.lock.type;
   const FileLockType next_type =
       type == FileLockType::kUnlocked ? FileLockType::kShared : FileLockType::kExclusive;

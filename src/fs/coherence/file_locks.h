@@ -9,7 +9,8 @@
 //   changes before an exclusive one is, so a fence cannot make those calls run after the unlock.
 // - Before a session serves a call, each lock of the earlier sessions has been
 //   kept, reclaimed or recorded as lost (lost_file_locks.h). A lost lock stays in the tables,
-//   unknown to its server, until it is closed.
+//   unknown to its server, until it is closed. The same holds for the locks of the node's earlier
+//   processes (file_lock_store.h).
 
 #include <map>
 #include <set>
@@ -72,8 +73,10 @@ class FileLocks {
   // handles that are now released.
   Task<Status> release_handle(InodeId inode, uint64_t handle);
 
-  // Records the locks of the node's previous process as lost. Call it before any other call.
-  void inherit_lost_locks(std::span<const LockHolderRecord> records);
+  // The release_handle of each close that an earlier process has answered has begun. Until then,
+  // this process confirms none of that one's locks to a server that knows of a close.
+  void record_inherited_releases() { has_inherited_releases_.set(); }
+  bool has_holder(const FileLockOwner& owner) const { return holders_.contains(owner); }
   LostFileLocks& get_lost_locks() { return lost_locks_; }
   void set_recorder(FileLockRecorder& recorder) { recorder_ = &recorder; }
   // Identifies the volume and the node.
@@ -89,10 +92,23 @@ class FileLocks {
     bool has_unconfirmed_proposal = false;
   };
 
+  void inherit_locks();
+  Task<> wait_for_inherited_releases();
+  // Updates the owner's records for the node's next process.
+  void store_holder(const FileLockOwner& owner, uint64_t handle, bool is_lost);
+  void store_loss(const FileLockOwner& owner, bool is_lost);
+  void record_loss(const FileLockOwner& owner);
   Task<> reclaim_locks(CoherenceContext& session);
-  Task<> reclaim_lock(CoherenceContext& session, FileLockOwner owner, Instant proposal_deadline);
-  // Gives the server a new record of the owner's expired locks. Returns whether it is valid.
-  Task<bool> propose_lock(CoherenceContext& session, FileLockOwner owner);
+  // Returns false if its proposals have timed out, and none has been confirmed.
+  Task<bool> reclaim_batch(CoherenceContext& session, std::span<const FileLockOwner> owners,
+                           bool may_propose);
+  Task<> reclaim_lock(CoherenceContext& session, FileLockOwner owner);
+  // Gives the servers new records of the owners' expired locks, and appends each owner whose record
+  // is valid to `confirmed_owners`.
+  Task<> propose_locks(CoherenceContext& session, std::span<const FileLockOwner> owners,
+                       std::vector<FileLockOwner>& confirmed_owners);
+  // Returns whether one server has recorded all the owner's ranges.
+  Task<bool> propose_ranges(CoherenceContext& session, FileLockOwner owner);
 
   Task<Result<FileLockMessage>> send_request(CoherenceContext& session, FileLockOperation operation,
                                              FileLockRequest request,
@@ -118,6 +134,8 @@ class FileLocks {
   SessionProvider& sessions_;
   LostFileLocks& lost_locks_;
   FileLockRecorder* recorder_ = nullptr;
+  FileLockStore* store_ = nullptr;  // Null if the process can have no successor.
+  Event has_inherited_releases_;
   std::map<FileLockOwner, Holder> holders_;
   std::set<std::pair<uint64_t, FileLockOwner>> owners_by_handle_;
   // Inodes with a release_handle in progress, whose close has already returned.

@@ -2,19 +2,10 @@
 
 // What a node's process leaves to its successor, which serves the same callers after a crash.
 
-#include "fs/coherence/lost_file_locks.h"
+#include "fs/coherence/file_lock_store.h"
 #include "fs/mount_options.h"
 
 namespace tandemfs {
-
-// One handle through which `owner` has set a file lock.
-struct LockHolderRecord {
-  FileLockOwner owner;
-  uint64_t handle = 0;
-  uint32_t uid = 0;
-  uint32_t process_id = 0;
-  uint32_t thread_id = 0;
-};
 
 class RestartRecorder : public SurvivingHolderRecorder {
  public:
@@ -26,8 +17,7 @@ class RestartRecorder : public SurvivingHolderRecorder {
   virtual void record_identity(const NodeIdentity& identity) = 0;
   // True from before the kernel gets a page of any file until all such files are closed.
   virtual void record_has_page_caches(bool has_page_caches) = 0;
-  virtual void record_lock_holder(const LockHolderRecord& holder) = 0;
-  virtual void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) = 0;
+  virtual FileLockStore& get_file_lock_store() = 0;
 };
 
 }  // namespace tandemfs

@@ -110,7 +110,6 @@ class ClusterFileSystem final : public FileSystem {
   }
   Task<> suspend_membership() override { return supervisor_.suspend_membership(); }
   void resume_membership() override { supervisor_.resume_membership(); }
-  bool has_file_locks() const override { return supervisor_.has_file_locks(); }
 
   Task<bool> suspend_write_buffering(Duration timeout) override {
     node_.options.buffers_writes = false;

@@ -59,8 +59,6 @@ class FileSystem {
   virtual Task<> suspend_membership() = 0;
   // Rejoins as after a fence.
   virtual void resume_membership() = 0;
-  // Whether a caller has a file lock.
-  virtual bool has_file_locks() const = 0;
   // Buffers no new file, and returns whether all write buffers have ended within `timeout`.
   virtual Task<bool> suspend_write_buffering(Duration timeout) = 0;
   virtual void resume_write_buffering() = 0;

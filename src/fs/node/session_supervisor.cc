@@ -103,6 +103,7 @@ Task<> SessionSupervisor::stop() {
 
 Task<> SessionSupervisor::suspend_membership() {
   is_suspended_ = true;
+  node_.membership->set_expects_successor(true);
   suspension_changed_.notify_all();
   if (!has_admission_) {
     co_return;
@@ -125,6 +126,7 @@ Task<> SessionSupervisor::suspend_membership() {
 
 void SessionSupervisor::resume_membership() {
   is_suspended_ = false;
+  node_.membership->set_expects_successor(false);
   suspension_changed_.notify_all();
 }
 
@@ -238,6 +240,9 @@ void SessionSupervisor::start_membership_client() {
         [=](RecordVersion version) {
           recorder->record_durable_view({volume_id, incarnation, version});
         });
+    if (inherited_identity_) {
+      inherited_identity_->has_verified_file_locks &= node_.file_locks.has_locks();
+    }
     node_.membership->track_identity(inherited_identity_,
                                      std::bind_front(&RestartRecorder::record_identity, recorder));
   }
@@ -396,14 +401,12 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
         CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
     recorder->record_journal_outcome(outcome);
   }
-  bool is_last_user_of_slot = false;
-  if (previous_tail_) {
+  if (const uint64_t journal_id = node_.file_lock_history.get_journal_id(); journal_id != 0) {
     const SlotOutcome outcome =
         CO_TRY(co_await Journal::read_outcome(*session.device, node_.superblock, slot));
-    is_last_user_of_slot = outcome.journal_id == previous_tail_->journal_id;
-  }
-  if (!is_last_user_of_slot) {
-    node_.file_lock_history = {};  // Another process may have locked files under this node id.
+    if (outcome.journal_id != journal_id) {
+      node_.file_lock_history.clear();
+    }
   }
   session.scope.spawn(node_.file_lock_history.follow_views(views));
   // Both locks precede the journal; see join_progress.h.
@@ -412,6 +415,7 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   node_.options.journal.own_previous_id = previous_tail_ ? previous_tail_->journal_id : 0;
   session.journal = CO_TRY(
       co_await Journal::open(*session.device, node_.superblock, slot, node_.options.journal));
+  node_.file_lock_history.record_journal_id(session.journal->get_id());
   session.slot_allocator_guard = co_await session.locks->acquire(
       SlotAllocator::get_resource(node_.superblock, slot), LockMode::kExclusive);
   session.slot_allocator = CO_TRY(co_await load_slot_allocator(session, slot));

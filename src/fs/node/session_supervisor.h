@@ -21,9 +21,6 @@ class SessionSupervisor : public SessionProvider {
   // See FileSystem.
   Task<> suspend_membership();
   void resume_membership();
-  bool has_file_locks() const {
-    return (session_ ? session_->locks->get_file_locks() : node_.file_locks).has_locks();
-  }
 
  private:
   Task<> supervise();

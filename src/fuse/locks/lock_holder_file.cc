@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "fuse/process/thread_files.h"
 
@@ -103,9 +104,11 @@ Result<AbandonedLocks> read_abandoned_locks(std::string_view node_name) {
   return locks;
 }
 
-LockHolderFile::LockHolderFile(std::string_view node_name, const std::set<dev_t>& devices)
+LockHolderFile::LockHolderFile(std::string_view node_name, const std::set<dev_t>& devices,
+                               SharedTable<LockerRecord>& copies)
     : path_(fmt::format("{}{:016x}", get_path_prefix(node_name).string(), generate_random())),
-      devices_(devices) {}
+      devices_(devices),
+      copies_(copies) {}
 
 LockHolderFile::~LockHolderFile() {
   if (std::ranges::all_of(record_indexes_, [](const auto& entry) {
@@ -125,26 +128,34 @@ Status LockHolderFile::create_file() {
   return {};
 }
 
-Status LockHolderFile::record_holder(const FileLockOwner& owner, uint32_t thread_id) {
-  if (record_indexes_.contains(owner)) {
-    return {};
+Status LockHolderFile::inherit_records(const FileLocks& locks) {
+  for (const LockerRecord* const copy : copies_.list_records()) {
+    if (locks.has_holder(copy->owner)) {
+      TRY(insert_owner_record(copy->owner, copy->locker_id, std::bit_cast<Record>(copy->content)));
+    } else {
+      copies_.erase_record(copy->get_key());
+    }
   }
-  for (const dev_t device : devices_) {
-    TRY(insert_record(device, {.number = device, .type = RecordType::kDevice}));
+  return {};
+}
+
+Status LockHolderFile::record_holder(const FileLockOwner& owner, uint32_t thread_id) {
+  if (record_indexes_.contains(LockerKey(owner, 0))) {
+    return {};
   }
   // The process can outlive the thread.
   const std::shared_ptr<CallerProcess> process = open_process(thread_id);
-  return insert_record(owner, {owner.inode.number, process ? process->get_id() : thread_id,
-                               is_process_owner(owner, thread_id) ? RecordType::kProcessLockHolder
-                                                                  : RecordType::kHolder});
+  return insert_owner_record(
+      owner, /*locker_id=*/0,
+      {owner.inode.number, process ? process->get_id() : thread_id,
+       is_process_owner(owner, thread_id) ? RecordType::kProcessLockHolder : RecordType::kHolder});
 }
 
 void LockHolderFile::erase_holder(const FileLockOwner& owner) {
   for (auto entry = record_indexes_.lower_bound(LockerKey(owner, 0));
        entry != record_indexes_.end() && entry->first <= RecordKey(LockerKey(owner, UINT32_MAX));) {
-    erase_record(RecordKey((entry++)->first));
+    erase_owner_record(owner, std::get<LockerKey>((entry++)->first).second);
   }
-  erase_record(owner);
 }
 
 void LockHolderFile::record_locker(const FileLockOwner& owner, uint32_t thread_id) {
@@ -154,7 +165,7 @@ void LockHolderFile::record_locker(const FileLockOwner& owner, uint32_t thread_i
   }
   const uint32_t id = process->get_id();
   if (const Status status =
-          insert_record(LockerKey(owner, id), {read_start_ticks(id), id, RecordType::kLocker});
+          insert_owner_record(owner, id, {read_start_ticks(id), id, RecordType::kLocker});
       !status) {
     spdlog::error("the next mount may not kill process {}: {}", id, status.error().to_string());
   }
@@ -162,7 +173,7 @@ void LockHolderFile::record_locker(const FileLockOwner& owner, uint32_t thread_i
 
 void LockHolderFile::erase_locker(const FileLockOwner& owner, uint32_t thread_id) {
   if (const std::shared_ptr<CallerProcess> process = open_process(thread_id)) {
-    erase_record(LockerKey(owner, process->get_id()));
+    erase_owner_record(owner, process->get_id());
   }
 }
 
@@ -191,6 +202,26 @@ bool LockHolderFile::is_process_owner(const FileLockOwner& owner, uint32_t threa
     }
   }
   return cached_ids == ids;
+}
+
+Status LockHolderFile::insert_devices() {
+  for (const dev_t device : devices_) {
+    TRY(insert_record(device, {.number = device, .type = RecordType::kDevice}));
+  }
+  return {};
+}
+
+Status LockHolderFile::insert_owner_record(const FileLockOwner& owner, uint32_t locker_id,
+                                           const Record& record) {
+  TRY(insert_devices());
+  TRY(insert_record(LockerKey(owner, locker_id), record));
+  copies_.insert_record({owner, locker_id, std::bit_cast<decltype(LockerRecord::content)>(record)});
+  return {};
+}
+
+void LockHolderFile::erase_owner_record(const FileLockOwner& owner, uint32_t locker_id) {
+  erase_record(LockerKey(owner, locker_id));
+  copies_.erase_record(LockerRecord{owner, locker_id}.get_key());
 }
 
 Status LockHolderFile::insert_record(const RecordKey& key, const Record& record) {

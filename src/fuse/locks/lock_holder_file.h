@@ -9,6 +9,7 @@
 #include "base/file_descriptor.h"
 #include "fs/coherence/file_locks.h"
 #include "fuse/process/descriptor_inspector.h"
+#include "fuse/restart/shared_file_locks.h"
 
 namespace tandemfs {
 
@@ -31,10 +32,15 @@ struct LockHolderFileRecord;
 
 class LockHolderFile final : public FileLockRecorder, public SurvivingHolderRecorder {
  public:
-  // The first record creates the file. `devices` are those of the node's mounts.
-  LockHolderFile(std::string_view node_name, const std::set<dev_t>& devices);
+  // The first record creates the file. `devices` are those of the node's mounts. `copies` gets the
+  // records of each owner.
+  LockHolderFile(std::string_view node_name, const std::set<dev_t>& devices,
+                 SharedTable<LockerRecord>& copies);
   // Deletes the file unless it lists a holder.
   ~LockHolderFile() override;
+
+  // Continues the previous process's records of the owners that `locks` has inherited.
+  Status inherit_records(const FileLocks& locks);
 
   Status record_holder(const FileLockOwner& owner, uint32_t thread_id) override;
   void erase_holder(const FileLockOwner& owner) override;
@@ -44,10 +50,14 @@ class LockHolderFile final : public FileLockRecorder, public SurvivingHolderReco
   void erase_surviving_holder(const SurvivingHolderRecord& holder) override;
 
  private:
-  using LockerKey = std::pair<FileLockOwner, uint32_t>;  // With the process ID.
-  using RecordKey = std::variant<dev_t, FileLockOwner, LockerKey, SurvivingHolderRecord::Key>;
+  using LockerKey = std::pair<FileLockOwner, uint32_t>;  // With LockerRecord::locker_id.
+  using RecordKey = std::variant<dev_t, LockerKey, SurvivingHolderRecord::Key>;
 
   Status create_file();
+  Status insert_devices();
+  Status insert_owner_record(const FileLockOwner& owner, uint32_t locker_id,
+                             const LockHolderFileRecord& record);
+  void erase_owner_record(const FileLockOwner& owner, uint32_t locker_id);
   Status insert_record(const RecordKey& key, const LockHolderFileRecord& record);
   void erase_record(const RecordKey& key);
   // Returns false if that is unknown. Requires that the thread is setting a lock of `owner`.
@@ -55,6 +65,7 @@ class LockHolderFile final : public FileLockRecorder, public SurvivingHolderReco
 
   std::string path_;
   const std::set<dev_t>& devices_;
+  SharedTable<LockerRecord>& copies_;
   FileDescriptor file_;  // Has an exclusive flock.
   std::map<RecordKey, size_t> record_indexes_;
   std::vector<size_t> free_indexes_;

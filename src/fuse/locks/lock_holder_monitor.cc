@@ -42,19 +42,34 @@ void terminate_locker(LostFileLocks& lost_locks, const std::shared_ptr<CallerPro
 
 }  // namespace
 
-LockHolderMonitor::LockHolderMonitor(FileLocks& locks)
-    : locks_(locks), holder_file_(locks.get_node_name(), inspector_.get_devices()) {
+LockHolderMonitor::LockHolderMonitor(FileLocks& locks, SupervisorLink& link)
+    : locks_(locks),
+      link_(link),
+      holder_file_(locks.get_node_name(), inspector_.get_devices(),
+                   link.get_file_lock_store().get_lockers()) {
   locks.get_lost_locks().set_process_inspector(inspector_);
   locks.get_lost_locks().set_mount_recorder(holder_file_);
   locks.set_recorder(holder_file_);
 }
 
-void LockHolderMonitor::terminate_inherited_holders(const SupervisorLink& link) {
-  for (const SurvivingHolderRecord* const holder : link.list_surviving_holders()) {
+Task<Status> LockHolderMonitor::inherit_holders(std::function<Task<>()> wait_for_requests) {
+  CO_TRY(co_await terminate_abandoned_holders());
+  // This precedes the removal of the previous process's file.
+  if (const Status status = holder_file_.inherit_records(locks_); !status) {
+    spdlog::error("the next mount may not kill the holders of inherited file locks: {}",
+                  status.error().to_string());
+  }
+  for (const SurvivingHolderRecord* const holder : link_.list_surviving_holders()) {
     inherit_surviving_holder(locks_.get_lost_locks(), *holder);
   }
-  locks_.inherit_lost_locks(link.list_lock_holders());
   scope_.spawn(locks_.get_lost_locks().terminate_former_holders(Duration::zero()));
+  scope_.spawn(report_inherited_releases(std::move(wait_for_requests)));
+  co_return {};
+}
+
+Task<> LockHolderMonitor::report_inherited_releases(std::function<Task<>()> wait_for_requests) {
+  co_await wait_for_requests();
+  locks_.record_inherited_releases();
 }
 
 Task<Status> LockHolderMonitor::terminate_abandoned_holders() {
@@ -80,7 +95,7 @@ Task<Status> LockHolderMonitor::terminate_abandoned_holders() {
                     [&](auto locker) { return locker.first == process->get_id(); });
     }
   }
-  // terminate_inherited_holders handles the lockers of a resumed mount.
+  // The lockers of a resumed mount keep their locks, or are killed by inherit_holders.
   if (inspector_.get_devices().empty()) {
     for (const auto& [process_id, start_ticks] : abandoned.lockers) {
       if (const auto process = open_process(process_id);

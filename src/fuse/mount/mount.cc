@@ -142,7 +142,7 @@ class NodeProcess {
       link_.end_supervision();
       co_return status;
     }
-    LockHolderMonitor lock_holders(file_system->get_file_locks());
+    LockHolderMonitor lock_holders(file_system->get_file_locks(), link_);
     Task<Status> start = link_.is_restart() ? resume_sessions(*file_system, lock_holders)
                                             : mount_sessions(*file_system, lock_holders);
     Status status = (co_await stoppable_.run(std::move(start))).value_or(Status());
@@ -186,9 +186,19 @@ class NodeProcess {
       CO_TRY(co_await session.resume_mount());
       lock_holders.add_mount(session.get_mount_root().get_device_number());
     }
-    CO_TRY(co_await lock_holders.terminate_abandoned_holders());
-    lock_holders.terminate_inherited_holders(link_);
-    co_return {};
+    co_return co_await lock_holders.inherit_holders(
+        std::bind_front(&NodeProcess::wait_for_queued_requests, this));
+  }
+
+  Task<> wait_for_queued_requests() {
+    // The sessions can be destroyed as soon as stoppable_ is closed.
+    const auto wait_in_each_session = [this]() -> Task<> {
+      co_await sleep_for(Duration::zero());  // They begin to serve.
+      for (FuseSession& session : sessions_) {
+        co_await session.get_context().kernel_pages.wait_for_all_queued_requests();
+      }
+    };
+    co_await stoppable_.run(wait_in_each_session());
   }
 
   Task<Status> mount_sessions(FileSystem& file_system, LockHolderMonitor& lock_holders) {

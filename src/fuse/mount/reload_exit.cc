@@ -9,13 +9,13 @@ namespace {
 constexpr Duration kLockPollInterval = std::chrono::microseconds(200);
 constexpr Duration kWriteBufferTimeout = std::chrono::seconds(2);
 
-// A successor would kill the holders of file locks, and lack the content of write buffers.
+// A successor would lack the content of write buffers.
 Task<bool> may_exit(FileSystem* file_system, ExitRequest request, Duration timeout) {
   if (file_system == nullptr) {
     co_return true;
   }
   const bool has_no_buffers = co_await file_system->suspend_write_buffering(timeout);
-  co_return request == ExitRequest::kForced || (has_no_buffers && !file_system->has_file_locks());
+  co_return request == ExitRequest::kForced || has_no_buffers;
 }
 
 // Returns if the request has been withdrawn.
@@ -28,7 +28,7 @@ Task<> serve_exit_request(std::atomic<ExitRequest>& shared_request, FileSystem* 
     if (file_system != nullptr) {
       co_await file_system->suspend_membership();
     }
-    // A lock may have been granted before the session ended.
+    // A write may have been buffered before the session ended.
     if (co_await may_exit(file_system, request, Duration::zero()) &&
         shared_request.compare_exchange_strong(request, ExitRequest::kAccepted)) {
       spdlog::info("exiting for a reload");

@@ -43,6 +43,12 @@ bool is_in_serial_section(const Request& request) {
          request.get_argument<fuse_rename_in>().newdir != request.get_node_id();
 }
 
+// No journal shows whether such a request has taken effect, so it must be repeated.
+bool may_change_file_lock(const fuse_in_header& request) {
+  return request.opcode == FUSE_SETLK || request.opcode == FUSE_SETLKW ||
+         request.opcode == FUSE_FLUSH;
+}
+
 LostFileLocks& get_lost_locks(MountContext& context) {
   return context.file_system.get_file_locks().get_lost_locks();
 }
@@ -145,8 +151,9 @@ Task<Status> FuseSession::serve_requests() {
     const ReceivedRequest received{message, record};
     // The GETATTR that ends an `open` must not fail once the file exists.
     const NodeId node = record->header.nodeid;
-    if (link_.is_crash_loop && (!connection_.is_end_of_open(record->header) ||
-                                adapter_->pending_creates.contains_node(node))) {
+    if (link_.is_crash_loop && !may_change_file_lock(record->header) &&
+        (!connection_.is_end_of_open(record->header) ||
+         adapter_->pending_creates.contains_node(node))) {
       // It has had no effect. Postfix retries after EAGAIN.
       Request(adapter_->requests, received).reply_with_error(EAGAIN);
     } else {

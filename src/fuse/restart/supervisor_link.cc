@@ -9,7 +9,7 @@
 namespace tandemfs {
 namespace {
 
-constexpr size_t kMaxLockHolderCount = size_t{1} << 20;
+constexpr size_t kMaxSurvivingHolderCount = size_t{1} << 20;
 // A killed process remains only until a successor serves.
 constexpr size_t kMaxNodeProcessCount = 1024;
 
@@ -20,8 +20,7 @@ SupervisorLink::SupervisorLink(size_t mount_count, SupervisorFiles& files)
       supervision_socket(files.supervision.child),
       memory_(files.state.get()),
       node_processes_(memory_, kMaxNodeProcessCount),
-      lock_holders_(memory_, kMaxLockHolderCount),
-      surviving_holders_(memory_, kMaxLockHolderCount) {
+      surviving_holders_(memory_, kMaxSurvivingHolderCount) {
   connections.emplace_back(memory_, files.listings.get());
   while (connections.size() < mount_count) {
     connections.emplace_back(memory_, &connections.front());
@@ -32,7 +31,7 @@ SupervisorLink::SupervisorLink(size_t mount_count, SupervisorFiles& files)
 }
 
 bool SupervisorLink::has_overflowed() const {
-  return lock_holders_.has_overflowed() || surviving_holders_.has_overflowed() ||
+  return file_locks_.has_overflowed() || surviving_holders_.has_overflowed() ||
          std::ranges::any_of(connections, &ConnectionState::has_overflowed);
 }
 
@@ -66,14 +65,14 @@ void SupervisorLink::replace_node_process() {
 }
 
 InheritedState SupervisorLink::recover_state() {
-  lock_holders_.build_index();
   surviving_holders_.build_index();
   InheritedState state;
   state.durable_view = fields_->durable_view.get_value();
-  if (fields_->has_page_caches) {
+  // A process drops the kernel's pages before it abandons its admission.
+  if (fields_->has_page_caches && fields_->identity.get_value().may_have_lease) {
     record_identity({});  // No later process may end that lease early either.
-    record_has_page_caches(false);
   }
+  record_has_page_caches(false);
   if (const NodeIdentity& identity = fields_->identity.get_value(); identity.join_count != 0) {
     state.identity = identity;
   }
@@ -93,11 +92,7 @@ InheritedState SupervisorLink::recover_state() {
       }
     }
   }
-  for (const KeyedLockHolder* const holder : lock_holders_.list_records()) {
-    if (!file_handles.contains(holder->handle)) {
-      lock_holders_.erase_record(holder->get_key());  // Its RELEASE has been read.
-    }
-  }
+  file_locks_.recover_state(file_handles);
   return state;
 }
 
@@ -108,14 +103,6 @@ Status SupervisorLink::check_node_name(std::string_view node_name) {
     return make_error(ENXIO, "cannot resume the mounts: the block server serves another volume");
   }
   return {};
-}
-
-std::vector<LockHolderRecord> SupervisorLink::list_lock_holders() const {
-  std::vector<LockHolderRecord> holders;
-  for (const LockHolderRecord* const holder : lock_holders_.list_records()) {
-    holders.push_back(*holder);
-  }
-  return holders;
 }
 
 bool SupervisorLink::is_predecessor_thread(uint32_t thread_id) const {
@@ -136,16 +123,6 @@ void SupervisorLink::record_journal_outcome(const SlotOutcome& outcome) {
   for (ConnectionState& connection : connections) {
     connection.record_journal_outcome(outcome);
   }
-}
-
-void SupervisorLink::record_lock_holder(const LockHolderRecord& holder) {
-  if (KeyedLockHolder* const record = lock_holders_.insert_record({holder})) {
-    *record = {holder};
-  }
-}
-
-void SupervisorLink::erase_lock_holder(const FileLockOwner& owner, uint64_t handle) {
-  lock_holders_.erase_record({handle, owner.kind, owner.id});
 }
 
 }  // namespace tandemfs

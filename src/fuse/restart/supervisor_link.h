@@ -6,6 +6,8 @@
 #include <deque>
 
 #include "fuse/restart/connection_state.h"
+#include "fuse/restart/double_buffer.h"
+#include "fuse/restart/shared_file_locks.h"
 #include "fuse/restart/supervisor_files.h"
 #include "fuse/restart/supervisor_message.h"
 
@@ -34,7 +36,6 @@ class SupervisorLink final : public RestartRecorder {
   InheritedState recover_state();
   // Fails if an earlier process had another `node_name`, which identifies the volume.
   Status check_node_name(std::string_view node_name);
-  std::vector<LockHolderRecord> list_lock_holders() const;
   // Whether the thread belongs to an earlier process. It cannot exit before its request has a
   // reply.
   bool is_predecessor_thread(uint32_t thread_id) const;
@@ -63,8 +64,7 @@ class SupervisorLink final : public RestartRecorder {
   void record_has_page_caches(bool has_page_caches) override {
     fields_->has_page_caches = has_page_caches;
   }
-  void record_lock_holder(const LockHolderRecord& holder) override;
-  void erase_lock_holder(const FileLockOwner& owner, uint64_t handle) override;
+  SharedFileLocks& get_file_lock_store() override { return file_locks_; }
   void record_surviving_holder(const SurvivingHolderRecord& holder) override {
     surviving_holders_.insert_record(holder);
   }
@@ -85,28 +85,6 @@ class SupervisorLink final : public RestartRecorder {
   bool is_crash_loop = false;
 
  private:
-  struct KeyedLockHolder : LockHolderRecord {
-    std::tuple<uint64_t, FileLockKind, uint64_t> get_key() const {
-      return {handle, owner.kind, owner.id};
-    }
-  };
-
-  // A process can die while it overwrites a value, so it overwrites the older one.
-  template <typename T>
-  struct DoubleBuffer {
-    std::array<T, 2> values;
-    size_t current_index;
-
-    const T& get_value() const { return values[current_index]; }
-    void store_value(const T& value) {
-      const size_t index = 1 - current_index;
-      values[index] = value;
-      order_stores();
-      current_index = index;
-      order_stores();
-    }
-  };
-
   struct ProcessRecord {
     uint32_t process_id = 0;
     uint64_t start_ticks = 0;
@@ -131,7 +109,7 @@ class SupervisorLink final : public RestartRecorder {
   Fields* fields_ = memory_.map_array<Fields>(1);
   SharedTable<ProcessRecord> node_processes_;
   std::map<uint32_t, std::shared_ptr<CallerProcess>> predecessors_by_thread_id_;
-  SharedTable<KeyedLockHolder> lock_holders_;
+  SharedFileLocks file_locks_{memory_};
   SharedTable<SurvivingHolderRecord> surviving_holders_;
 };
 

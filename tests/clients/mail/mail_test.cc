@@ -44,6 +44,14 @@ std::string make_body(uint64_t id) {
   return body;
 }
 
+uint64_t parse_message_id(const std::string& message) {
+  const size_t subject = message.find("\nSubject: ");
+  if (subject == std::string::npos) {
+    throw std::runtime_error(fmt::format("the fetched message is incomplete: {:.300}", message));
+  }
+  return std::stoull(message.substr(subject + 10, 20));
+}
+
 // Whether `descriptor`, a path in procfs, is that of a transaction log below `mount`.
 bool is_index_log(const Path& descriptor, const Path& mount) {
   std::error_code error;
@@ -94,12 +102,12 @@ void run_before_index_sync(const Path& mount, const std::function<void()>& actio
   action();
 }
 
-// The only failure that a pause may cause: the node has killed a session that lost a lock.
+// The only failure that a long pause may cause: the node has killed a session that lost a lock.
 bool is_disconnection(const std::runtime_error& error) {
   return std::string_view(error.what()).starts_with("the connection ended");
 }
 
-enum class Fault { kKill, kProcessCrash, kPause, kBlockServerRestart };
+enum class Fault { kKill, kProcessCrash, kReload, kPause, kBlockServerRestart };
 
 // What an IMAP client remembers across connections.
 struct ClientState {
@@ -134,10 +142,12 @@ class MailTest : public ClusterTest {
     ClusterTest::TearDown();
   }
 
-  // The faults come at equal intervals. kKill and kPause hit nodes 0, 2 and 1 in turn.
+  // The faults come at equal intervals. kKill and kPause hit nodes 0, 2 and 1 in turn, and
+  // kProcessCrash and kReload all nodes.
   void exchange_mail(uint64_t message_count, Fault fault = {}, uint64_t fault_count = 0) {
     fetch_counts_.resize(message_count);
     queue_ids_.resize(message_count);
+    is_session_kill_allowed_ = fault == Fault::kKill;
     run_in_parallel(1 + kSenderCount + 2 * kMailboxCount, [&](size_t index) {
       try {
         if (index == 0) {
@@ -160,6 +170,7 @@ class MailTest : public ClusterTest {
   void fence_node_during_index_sync(bool takes_log_lock) {
     constexpr size_t kNode = kFirstDovecotNode;
     fault_phases_[kNode] += 2;
+    is_session_kill_allowed_ |= takes_log_lock;
     ImapClient client(servers_[kNode].get_port(), get_user(0));
     EXPECT_EQ(client.select_inbox(), uid_validities_[0]);
     ImapClient other_client(servers_.back().get_port(), get_user(0));
@@ -172,7 +183,7 @@ class MailTest : public ClusterTest {
           client.list_uids();
         }
       } catch (const std::runtime_error& error) {
-        EXPECT_TRUE(is_disconnection(error)) << error.what();
+        EXPECT_TRUE(takes_log_lock && is_disconnection(error)) << error.what();
       }
     });
     std::future<void> fence = std::async(std::launch::async, [&] {
@@ -230,7 +241,7 @@ class MailTest : public ClusterTest {
         client.run_command("LOGOUT");
       } catch (const std::runtime_error& error) {
         const bool has_fault = fault_phase % 2 != 0 || fault_phase != fault_phases_[node];
-        if (!has_fault || (fault == Fault::kPause && !is_disconnection(error))) {
+        if (!has_fault || fault != Fault::kKill) {
           throw;
         }
         std::this_thread::sleep_for(100ms);
@@ -246,12 +257,17 @@ class MailTest : public ClusterTest {
       uids[uid % 2].push_back(uid);
     }
     if (!uids[1 - parity].empty()) {
+      // The other client may have expunged it.
+      if (const std::string message = client.fetch_message(uids[1 - parity].back());
+          message.find("\nSubject: ") != std::string::npos) {
+        check_uid(mailbox, uids[1 - parity].back(), parse_message_id(message));
+      }
       client.run_command(
           fmt::format(R"(UID STORE {} +FLAGS (\Flagged Label))", fmt::join(uids[1 - parity], ",")));
     }
     for (const uint64_t uid : uids[parity]) {
       if (!state.fetched_uids.contains(uid)) {
-        record_message(mailbox, client.fetch_message(uid));
+        record_message(mailbox, uid, client.fetch_message(uid));
         state.fetched_uids.insert(uid);
       }
     }
@@ -264,12 +280,18 @@ class MailTest : public ClusterTest {
     return uids[0].size() + uids[1].size();
   }
 
-  void record_message(size_t mailbox, const std::string& message) {
-    const size_t subject = message.find("\nSubject: ");
-    if (subject == std::string::npos) {
-      throw std::runtime_error(fmt::format("the fetched message is incomplete: {:.300}", message));
-    }
-    const uint64_t id = std::stoull(message.substr(subject + 10, 20));
+  // A UID names one message for all sessions. Only a repeated delivery has a second UID.
+  void check_uid(size_t mailbox, uint64_t uid, uint64_t id) {
+    const std::lock_guard lock(mutex_);
+    EXPECT_EQ(ids_by_uid_.try_emplace({mailbox, uid}, id).first->second, id)
+        << "UID " << uid << " of mailbox " << mailbox << " names two messages";
+    EXPECT_TRUE(uids_by_id_.try_emplace(id, uid).first->second == uid || is_session_kill_allowed_)
+        << "message " << id << " has changed its UID to " << uid;
+  }
+
+  void record_message(size_t mailbox, uint64_t uid, const std::string& message) {
+    const uint64_t id = parse_message_id(message);
+    check_uid(mailbox, uid, id);
     EXPECT_TRUE(message.ends_with(make_body(id))) << "message " << id << " has another body";
     EXPECT_EQ(id % kMailboxCount, mailbox);
     const std::lock_guard lock(mutex_);
@@ -293,12 +315,17 @@ class MailTest : public ClusterTest {
       restart_block_server(index % 2 == 0 ? SIGKILL : SIGTERM);
       return;
     }
-    const size_t node = fault == Fault::kProcessCrash ? index % kFirstDovecotNode : index * 2 % 3;
+    const bool replaces_process = fault == Fault::kProcessCrash || fault == Fault::kReload;
+    const size_t node = replaces_process ? index % kNodeCount : index * 2 % 3;
     ++fault_phases_[node];
     if (fault == Fault::kKill) {
       kill_and_restart_node(node);
     } else if (fault == Fault::kProcessCrash) {
       crash_node_process(fmt::format("node-{}", node));
+    } else if (fault == Fault::kReload) {
+      const Path pid_path = get_directory() / "run" / fmt::format("supervisor-{}.pid", node);
+      run_checked_command(
+          make_tandemfs_command({"reload", std::to_string(std::stoi(read_file(pid_path)))}));
     } else {
       pause_process(fmt::format("node-{}", node));
       resume_node_once_fenced(node);
@@ -379,7 +406,8 @@ class MailTest : public ClusterTest {
       }
       const auto is_allowed = Not(ContainsRegex(forbidden_pattern));
       for (const std::string& line : servers_[node].read_log_lines()) {
-        if (fault_phases_[node] > 0 && line.find("killed with signal 9") != std::string::npos) {
+        if (is_session_kill_allowed_ && fault_phases_[node] > 0 &&
+            line.find("killed with signal 9") != std::string::npos) {
           continue;
         }
         ASSERT_THAT(line, is_allowed) << "in the log of " << servers_[node].get_host_name();
@@ -392,8 +420,11 @@ class MailTest : public ClusterTest {
   std::array<std::atomic<uint64_t>, kNodeCount> fault_phases_{};
   std::vector<uint64_t> uid_validities_;  // By mailbox.
   std::vector<std::string> queue_ids_;    // By message.
-  std::mutex mutex_;                      // Guards fetch_counts_.
-  std::vector<uint64_t> fetch_counts_;    // By message.
+  bool is_session_kill_allowed_ = false;
+  std::mutex mutex_;                                            // Guards the next three.
+  std::vector<uint64_t> fetch_counts_;                          // By message.
+  std::map<std::pair<size_t, uint64_t>, uint64_t> ids_by_uid_;  // With the mailbox.
+  std::map<uint64_t, uint64_t> uids_by_id_;
   std::atomic<uint64_t> next_id_ = 0;
   std::atomic<uint64_t> fetched_count_ = 0;
   std::atomic<bool> has_delivery_ended_ = false;
@@ -406,7 +437,11 @@ TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesAreKilled) {
 }
 
 TEST_F(MailTest, NoDeliveryFailsWhileNodeProcessesCrash) {
-  exchange_mail(select_size(600, 10'000), Fault::kProcessCrash, select_size(3, 30));
+  exchange_mail(select_size(600, 10'000), Fault::kProcessCrash, select_size(8, 30));
+}
+
+TEST_F(MailTest, NoSessionEndsWhileNodesAreReloaded) {
+  exchange_mail(select_size(600, 10'000), Fault::kReload, select_size(8, 30));
 }
 
 TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {

@@ -135,15 +135,16 @@ class FaultChecker {
            holder_kills_.contains({operation.node, operation.end});
   }
 
-  // A lock is lost only if its node's process ends, or the node is fenced in a fault of its own.
-  // No server's fault may cause that.
+  // A lock is lost only if its node ends with its mounts, or is fenced in a fault of its own. No
+  // server's fault may cause that, and no replacement of the node's process.
   bool may_lose_lock(uint32_t node, Time start, Time end) const {
     bool has_own_fault = false;
     bool has_lost_admission = false;
     for (const Fault& fault : faults_) {
       if (fault.target.role != Target::Role::kBlockServer && is_node_affected(fault, node) &&
           overlaps(fault, start, end)) {
-        has_own_fault |= fault.kind != FaultKind::kFence;
+        has_own_fault |= fault.kind != FaultKind::kFence && fault.detail != kReloadDetail &&
+                         fault.detail != kProcessKillDetail;
         has_lost_admission |= fault.kind == FaultKind::kFence || fault.ends_process();
       }
     }
@@ -182,6 +183,13 @@ class FaultChecker {
     return sum;
   }
 
+  // A silent node keeps its file locks until it returns, or for 14 leases after its first.
+  Time get_lock_release_time(const Fault& fault) const {
+    return fault.target.role == Target::Role::kNode && !fault.ends_process()
+               ? std::min(fault.end, fault.start + 14 * options_.fence_delay)
+               : fault.start;
+  }
+
   // A fault of the block server or of everything has no survivors, so all nodes are measured.
   void measure_stall(const Fault& fault) {
     const Target::Role role = fault.target.role;
@@ -194,7 +202,9 @@ class FaultChecker {
           (has_survivors && is_node_faulty(operation->node, fault.start, end))) {
         continue;
       }
-      const Time start = std::max(operation->start, fault.start);
+      const Time start = std::max(operation->start, operation->kind == Kind::kIncrement
+                                                        ? get_lock_release_time(fault)
+                                                        : fault.start);
       const Time stall = end - start - sum_host_delays(start, end);
       if (stall > longest_stall) {
         longest_stall = stall;

@@ -132,8 +132,7 @@ class FaultPlanner {
     } else {
       fault.follows_unsynced_change = draw_below(3) == 0;
       fault.end = fault.start + draw_leases(0.02, 0.8);
-      fault.detail =
-          fault.variant == FaultVariant::kReload ? kReloadDetail : "by SIGKILL of the node process";
+      fault.detail = fault.variant == FaultVariant::kReload ? kReloadDetail : kProcessKillDetail;
     }
   }
 

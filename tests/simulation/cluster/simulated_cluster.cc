@@ -196,16 +196,19 @@ Task<> SimulatedCluster::run_node(SimulatedProcess& process, uint32_t node_id) {
   };
   ClusterConfig config = config_;
   config.clock_mode = settings_.get_clock_mode(node_id);
-  const auto file_system =
-      co_await FileSystem::mount(process, {.cluster = config,
-                                           .node_id = node_id,
-                                           .locks = settings_.locks,
-                                           .journal = settings_.journal,
-                                           .optimizations = settings_.optimizations,
-                                           .discard_delay = settings_.discard_delay,
-                                           .buffers_writes = settings_.buffers_writes,
-                                           .is_inode_open = settings_.is_inode_open,
-                                           .on_fatal_error = on_fatal_error});
+  MountOptions options{.cluster = config,
+                       .node_id = node_id,
+                       .locks = settings_.locks,
+                       .journal = settings_.journal,
+                       .optimizations = settings_.optimizations,
+                       .discard_delay = settings_.discard_delay,
+                       .buffers_writes = settings_.buffers_writes,
+                       .is_inode_open = settings_.is_inode_open,
+                       .on_fatal_error = on_fatal_error};
+  if (adjust_mount_options) {
+    adjust_mount_options(options);
+  }
+  const auto file_system = co_await FileSystem::mount(process, std::move(options));
   if (!file_system) {
     errors_.push_back(
         fmt::format("mount of node {} failed: {}", node_id, file_system.error().to_string()));

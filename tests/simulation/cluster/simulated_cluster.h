@@ -42,6 +42,9 @@ struct ClusterSettings {
 // A node is expelled at most this many leases after the end of the fault that caused it.
 inline constexpr int kMaxExpulsionDelayLeases = 4;
 
+// A silent node's file locks are free this many leases after the start of its silence.
+inline constexpr int kFileLockReleaseLeases = 16;
+
 enum class Role : uint8_t { kNode, kLockServer, kBlockServer };
 
 struct HostId {
@@ -99,6 +102,8 @@ class SimulatedCluster {
   // The node that connected to the block server last. During a recovery it is the replayer.
   std::optional<uint32_t> get_last_connected_node() const { return last_connected_node_; }
 
+  // Called before each mount.
+  std::function<void(MountOptions& options)> adjust_mount_options;
   // Called in the node's process.
   std::function<void(uint32_t node)> on_mounted;
   // Called when a published view requests the replay of a journal.

@@ -61,7 +61,7 @@ class ExpiredLockTransferTest : public FileSystemTest,
 };
 
 TEST_P(ExpiredLockTransferTest, PlannedRestartsCostOnlyTheContendedLocks) {
-  simulator.run_for(3s);
+  wait_for_file_lock_release();
   lock_and_unlock_on_second_node(2);
   restart_lock_servers();
   ASSERT_EQ(set_lock(1, 2, FileLockType::kShared), 0);
@@ -82,7 +82,7 @@ TEST_P(ExpiredLockTransferTest, RestartsBeforeTheLeaseEndsCostOnlyTheContendedLo
 }
 
 TEST_P(ExpiredLockTransferTest, LateTransferRestoresNoLockThatWasGrantedMeanwhile) {
-  simulator.run_for(3s);
+  wait_for_file_lock_release();
   const uint64_t drop_count = get_counter("membership.lock_server_drops");
   const uint64_t rejection_count = get_counter("lock.server.rejected_expired_holds");
   SimulatedProcess& follower =
@@ -109,7 +109,7 @@ class ExpiredLockProposalTest : public ExpiredLockTransferTest {
 
   void SetUp() override {
     ExpiredLockTransferTest::SetUp();
-    simulator.run_for(3s);
+    wait_for_file_lock_release();
   }
   void crash_hosts(std::initializer_list<HostId> hosts) {
     for (const HostId host : hosts) {
@@ -128,7 +128,7 @@ class ExpiredLockProposalTest : public ExpiredLockTransferTest {
     unmount_second_node();
     ASSERT_EQ(resume_and_count_lost_locks(), 0);
     get_process(0).pause();
-    simulator.run_for(3s);
+    wait_for_file_lock_release();
   }
 };
 

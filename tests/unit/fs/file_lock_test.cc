@@ -162,7 +162,7 @@ class FileLockTest : public FileSystemTest {
   void isolate_first_node() {
     expect_faults();
     simulator.get_network().isolate("node0");
-    simulator.run_for(3s);
+    wait_for_file_lock_release();
   }
   void take_lock_from_isolated_node() {
     isolate_first_node();
@@ -311,7 +311,7 @@ TEST_F(FileLockTest, LocksOfADeadNodeAreReleased) {
   ASSERT_EQ(try_lock(open(0, 1), kExclusive), 0);
   const PendingLock& waiter = start_lock(open(1, 1), kExclusive);
   cluster.kill_process({Role::kNode, 0}, KillMode::kHost);
-  simulator.run_for(3s);
+  wait_for_file_lock_release();
   EXPECT_EQ(waiter.error, 0);
 }
 
@@ -542,7 +542,8 @@ TEST_F(FileLockTest, LiveNodeThatCannotRejoinLosesItsLocks) {
   const PendingLock& waiter = start_lock(open(1, 1), kShared);
   simulator.get_network().reset_connections("node0", "block");
   simulator.get_network().partition("node0", "block");
-  simulator.run_for(5s);
+  simulator.run_for(2s);
+  wait_for_file_lock_release();
   EXPECT_EQ(waiter.error, 0);
   heal_network();
   EXPECT_EQ(write_through(holder, "refused"), EIO);

@@ -39,6 +39,11 @@ class FileSystemTest : public testing::Test {
   // Permits the expulsion of any node from now on.
   void expect_faults() { cluster.get_fault_log().impairments.push_back({.end = Duration::max()}); }
 
+  // Requires that a node has been silent since the call at the latest.
+  void wait_for_file_lock_release() {
+    simulator.run_for(kFileLockReleaseLeases * cluster.get_settings().lease);
+  }
+
   FileSystem& get_node(uint32_t node) { return cluster.get_file_system(node); }
   SimulatedProcess& get_process(uint32_t node) {
     return *cluster.find_process({Role::kNode, node});

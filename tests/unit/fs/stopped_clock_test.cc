@@ -87,7 +87,7 @@ TEST_F(StoppedClockTest, LostFileLockIsNotGrantedAgain) {
       .inode = file, .handle = 1, .lock = {.owner = 1, .type = FileLockType::kExclusive}};
   ASSERT_TRUE(run(0, get_node(0).get_file_locks().set_lock(request, nullptr)));
   stop_first_node();
-  simulator.run_for(5s);
+  wait_for_file_lock_release();
   ASSERT_TRUE(run(1, get_node(1).get_file_locks().set_lock(request, nullptr)));
   EXPECT_FALSE(resume_and_run(get_node(0).get_file_locks().set_lock(request, nullptr)));
 }
