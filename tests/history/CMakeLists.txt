@@ -46,6 +46,13 @@ add_test(NAME history.BufferedWrites
                  --require-counters fs.buffered_writes)
 set_tests_properties(history.BufferedWrites PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
 
+# Old names and ".." of directories that all nodes move, while the mounts outlive their processes.
+add_test(NAME history.MovingDirectoriesAcrossRestarts
+         COMMAND tandemfs-history run --faults 12 --nodes 2 --threads 1 --watchers 0 --job-readers 6
+                 --fault-types node-process-kill,node-reload)
+set_tests_properties(history.MovingDirectoriesAcrossRestarts
+                     PROPERTIES LABELS history TIMEOUT 900 SKIP_RETURN_CODE 77)
+
 # Rule `stall` discounts the delays of the machine, but not a slowdown by other tests.
 set_tests_properties(history.EachFaultType history.NodeAndBlockFaults history.IoctlRename
                      PROPERTIES RUN_SERIAL TRUE)

@@ -38,6 +38,10 @@ void add_workload_options(CLI::App& command, RecorderOptions& options) {
       ->check(CLI::PositiveNumber);
   command.add_option("--watchers", options.watcher_count, "Cached names that each recorder polls")
       ->check(CLI::Range(0, 64));
+  command
+      .add_option("--job-readers", options.job_reader_count,
+                  "Threads of each recorder that resolve old names and .. of moving directories")
+      ->check(CLI::Range(0, 64));
   command.add_option("--groups", options.group_count, "Groups of names that all recorders use")
       ->check(CLI::Range(kHotGroupCount, uint64_t{1'000'000}));
   command

@@ -33,7 +33,8 @@ const char* get_kind_name(Kind kind) {
       "list-tree",    "see-directory",    "move-directory", "see-temporary",
       "audit",        "increment",        "append",         "see-append",
       "stat-file",    "move-noreplace",   "exchange",       "stat-append-log",
-      "set-register", "close-register",   "get-register",   "see-holder-kill"};
+      "set-register", "close-register",   "get-register",   "see-holder-kill",
+      "list-jobs",    "move-job",         "find-job",       "stat-job-parent"};
   static_assert(kNames.size() == static_cast<size_t>(Kind::kCount));
   return kNames[static_cast<size_t>(kind)];
 }

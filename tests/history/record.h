@@ -48,6 +48,12 @@ inline constexpr uint64_t kTreeDirectoryCount = 5;
 constexpr uint64_t get_last_component(uint64_t tree_path) { return tree_path & 0xf; }
 constexpr uint64_t get_parent_path(uint64_t tree_path) { return tree_path >> 4; }
 
+// A job is a directory whose name has a version. Each move raises the version by one, and takes the
+// job to the next queue.
+inline constexpr uint64_t kJobCount = 8;
+inline constexpr uint64_t kQueueCount = 3;
+constexpr uint64_t get_job_queue(uint64_t version) { return version % kQueueCount; }
+
 // A register is a small value that one kind of call sets without making it durable. Its key modulo
 // kCount is its type. Every register starts as 0.
 enum class RegisterType : uint8_t {
@@ -112,6 +118,10 @@ enum class Kind : uint8_t {
   kCloseRegister,  // Close the descriptor of the buffered kSetRegister `value`.
   kGetRegister,    // Find `value` in register `key` by RegisterAccess `source`.
   kSeeHolderKill,  // The recorder found that SIGKILL has ended its process for kIncrement.
+  kListJobs,       // List the queues, to learn the versions of the jobs.
+  kMoveJob,        // Move job `key` from version `value` to the next.
+  kFindJob,        // Resolve the name of version `value` of job `key`.
+  kStatJobParent,  // Stat ".." of a descriptor of job `key`, and find queue `value`.
   kCount,
 };
 

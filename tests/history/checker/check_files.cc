@@ -130,6 +130,8 @@ bool is_expected_result(const Operation& operation) {
     case Kind::kStat:
     case Kind::kRenameToken:
     case Kind::kListTree:
+    case Kind::kMoveJob:
+    case Kind::kFindJob:
       return operation.error == ENOENT;
     case Kind::kMoveDirectory:
       return operation.error == ENOENT || operation.error == EINVAL;

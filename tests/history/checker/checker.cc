@@ -29,6 +29,7 @@ Verdict check_history(const History& history) {
   check_registers(history, verdict);
   check_inode_numbers(history, verdict);
   check_tokens(history, verdict);
+  check_jobs(history, verdict);
   check_shared_files(history, index, verdict);
   check_mtimes(history, verdict);
   check_faults(history, verdict);

@@ -35,6 +35,7 @@ void check_names(const History& history, const FileIndex& index, Verdict& verdic
 void check_registers(const History& history, Verdict& verdict);
 void check_inode_numbers(const History& history, Verdict& verdict);
 void check_tokens(const History& history, Verdict& verdict);
+void check_jobs(const History& history, Verdict& verdict);
 void check_shared_files(const History& history, const FileIndex& index, Verdict& verdict);
 void check_mtimes(const History& history, Verdict& verdict);
 void check_faults(const History& history, Verdict& verdict);

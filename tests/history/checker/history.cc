@@ -47,6 +47,11 @@ std::string describe_arguments(const Operation& operation) {
       return fmt::format("token-{:x} version-{:x} in {} names", key, value, operation.source);
     case Kind::kRenameToken:
       return fmt::format("token-{:x} version-{:x}", key, value);
+    case Kind::kMoveJob:
+    case Kind::kFindJob:
+      return fmt::format("job-{:x} version-{:x}", key, value);
+    case Kind::kStatJobParent:
+      return fmt::format("job-{:x} in queue-{}", key, value);
     case Kind::kStatDirectory:
       return fmt::format("group-{:x} mtime {}.{:09}", key, value / kSecond, value % kSecond);
     case Kind::kIncrement:

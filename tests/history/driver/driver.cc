@@ -95,6 +95,7 @@ class FaultDriver {
                      fmt::format("--writers={}", recorder.writer_count),
                      fmt::format("--threads={}", recorder.thread_count),
                      fmt::format("--watchers={}", recorder.watcher_count),
+                     fmt::format("--job-readers={}", recorder.job_reader_count),
                      fmt::format("--groups={}", recorder.group_count),
                      fmt::format("--padding={}", recorder.padding_count),
                      fmt::format("--rate={}", recorder.steps_per_second),

@@ -17,11 +17,6 @@ using bench::File;
 
 constexpr uint64_t kRunId = kLogMagic;
 
-void set_response_time(Record& record) {
-  const Time elapsed = std::max<Time>(get_wall_time() - record.start, 0);
-  record.duration_us = std::min<Time>(elapsed / 1000 + 1, kNoResponse - 1);
-}
-
 // Returns a record of something that `listing` showed.
 Record make_observation(const Record& listing, Record observation) {
   observation.start = listing.start;
@@ -38,6 +33,11 @@ Status put_file(const std::string& path, ByteSpan body) {
 }
 
 }  // namespace
+
+void set_response_time(Record& record) {
+  const Time elapsed = std::max<Time>(get_wall_time() - record.start, 0);
+  record.duration_us = std::min<Time>(elapsed / 1000 + 1, kNoResponse - 1);
+}
 
 Result<struct stat> get_attributes(const std::string& path) {
   struct stat attributes{};

@@ -29,6 +29,9 @@ struct DeliveryOptions {
   uint8_t name = 0;
 };
 
+// Ends the recorded interval now, although its function makes further calls.
+void set_response_time(Record& record);
+
 Result<struct stat> get_attributes(const std::string& path);
 
 // Sleeps until the wall time is a multiple of `tick`, so that the next calls of all nodes race.
@@ -65,6 +68,14 @@ class Client {
   // With `descriptor_age`, opens both parents, waits that long, and passes bare names to renameat.
   void move_directory(uint64_t source_path, uint64_t target_parent_path,
                       std::optional<std::chrono::nanoseconds> descriptor_age = {});
+
+  // Raises `versions` to those of the jobs that a listing of the queues shows.
+  void list_jobs(std::span<uint64_t, kJobCount> versions);
+  // Returns whether the job had `version`.
+  bool move_job(uint64_t job, uint64_t version);
+  // Opens the job's directory with `open_flags`.
+  std::optional<bench::File> find_job(uint64_t job, uint64_t version, int open_flags);
+  void stat_job_parent(uint64_t job, const bench::File& directory);
 
   // Holds the lock for `write_delay` between the read and the write.
   void increment_counter(uint64_t counter, std::chrono::microseconds write_delay);

@@ -27,6 +27,16 @@ std::string get_file_name(uint64_t file_id) {
   return fmt::format("file-{:x}.mx.mail.example", file_id);
 }
 
+std::optional<TokenName> parse_versioned_name(std::string_view name, std::string_view marker,
+                                              uint64_t token_count) {
+  const auto token = parse_field(name, marker);
+  const auto version = parse_field(name, "version-");
+  if (!token || !version || *token >= token_count) {
+    return std::nullopt;
+  }
+  return TokenName{*token, *version};
+}
+
 Status create_durable_file(const std::string& path) {
   return TRY(bench::File::open(path, O_WRONLY | O_CREAT)).sync();
 }
@@ -96,6 +106,15 @@ int64_t get_register_offset(uint64_t key) {
   return get_register_type(key) == RegisterType::kAdjacentByte ? 3072 : 1024;
 }
 
+std::string get_queue_path(uint64_t queue) {
+  return fmt::format("{}/queue-{}", kRootDirectory, queue);
+}
+
+std::string get_job_path(TokenName name) {
+  return fmt::format("{}/job-{:x}-version-{:x}", get_queue_path(get_job_queue(name.version)),
+                     name.token, name.version);
+}
+
 std::string format_tree_path(uint64_t tree_path) {
   return tree_path == 0 ? fmt::format("{}/tree", kRootDirectory)
                         : fmt::format("{}/branch-{}", format_tree_path(get_parent_path(tree_path)),
@@ -107,12 +126,11 @@ std::optional<uint64_t> parse_temporary_name(std::string_view name) {
 }
 
 std::optional<TokenName> parse_token_name(std::string_view name) {
-  const auto token = parse_field(name, "token-");
-  const auto version = parse_field(name, "version-");
-  if (!token || !version || *token >= kTokenCount) {
-    return std::nullopt;
-  }
-  return TokenName{*token, *version};
+  return parse_versioned_name(name, "token-", kTokenCount);
+}
+
+std::optional<TokenName> parse_job_name(std::string_view name) {
+  return parse_versioned_name(name, "job-", kJobCount);
 }
 
 std::optional<PaddingName> parse_padding_name(std::string_view name) {
@@ -141,6 +159,12 @@ Status create_layout(uint64_t padding_count) {
   }
   for (uint64_t directory = 1; directory <= kTreeDirectoryCount; ++directory) {
     TRY(create_durable_directory(format_tree_path(directory)));
+  }
+  for (uint64_t queue = 0; queue < kQueueCount; ++queue) {
+    TRY(create_durable_directory(get_queue_path(queue)));
+  }
+  for (uint64_t job = 0; job < kJobCount; ++job) {
+    TRY(create_durable_directory(get_job_path({job, 0})));
   }
   for (uint64_t index = 0; index < padding_count; ++index) {
     TRY(bench::File::open(

@@ -33,10 +33,13 @@ std::string get_append_log_path(uint64_t append_log);
 std::string get_register_path(uint64_t key);
 // The position of a byte register in its file.
 int64_t get_register_offset(uint64_t key);
+std::string get_queue_path(uint64_t queue);
+std::string get_job_path(TokenName name);
 std::string format_tree_path(uint64_t tree_path);
 
 std::optional<uint64_t> parse_temporary_name(std::string_view name);
 std::optional<TokenName> parse_token_name(std::string_view name);
+std::optional<TokenName> parse_job_name(std::string_view name);
 // The name of each padding file states how many there are.
 struct PaddingName {
   uint64_t index;

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "bench/posix.h"
+#include "history/recorder/jobs.h"
 #include "history/recorder/layout.h"
 #include "history/recorder/workload.h"
 #include "history/stop_signal.h"
@@ -104,6 +105,14 @@ std::vector<WorkloadThread> list_unlocked_threads(const RecorderOptions& options
       threads.push_back({rate, [=](Client& client, Random& random) {
                            watcher->poll_name(client, random, group_count);
                          }});
+    }
+  }
+  for (uint32_t index = 0; index < options.job_reader_count; ++index) {
+    threads.push_back({options.steps_per_second,
+                       std::bind_front(&JobWorker::read_job, std::make_shared<JobWorker>())});
+    if (is_writer && index % 2 == 0) {
+      threads.push_back({JobWorker::kMovesPerSecond,
+                         std::bind_front(&JobWorker::move_job, std::make_shared<JobWorker>())});
     }
   }
   // A fault seldom hits a large listing unless a thread does nothing else.

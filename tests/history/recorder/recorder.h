@@ -17,6 +17,7 @@ struct RecorderOptions {
   uint32_t writer_count = UINT32_MAX;
   uint32_t thread_count = 3;
   uint32_t watcher_count = 2;
+  uint32_t job_reader_count = 0;  // No job moves if it is 0.
   uint64_t group_count = 128;
   // Files in the token directory that never change.
   uint64_t padding_count = 0;
