@@ -13,3 +13,8 @@ The repair cannot decide by itself. A backup by `nbdcopy`, or of a server withou
 **Tests.** `CrashedImageTest.ZeroedStampLosesNothing`, `ZeroedStartOfTheImageLosesNothing` and `IntactStampOfAnotherLogIsNotRestored`.
 
 **Cost.** One option.
+
+## A log cut to its header
+
+The tester also saw such a log pass as empty, once it had been extended with `truncate`, as the refusal advised. A log that ends before its parity slots do now counts as corrupt, so its salvage reports the loss.
+`CrashedImageTest.RepairWithOnlyTheHeaderOfTheLogReportsTheLoss` tests it.

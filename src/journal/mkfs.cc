@@ -16,9 +16,6 @@
 namespace tandemfs {
 namespace {
 
-// The superblock, the view record and reserved blocks. Zeroing them also removes the signatures
-// of most other filesystems.
-constexpr uint64_t kVolumeHeaderBytes = 64 * kKibibyte;
 constexpr uint64_t kChunkAlignment = 64 * kKibibyte;
 constexpr uint64_t kGrowthFactor = 16;
 constexpr uint64_t kJournalBytesPerOrphanByte = 32;

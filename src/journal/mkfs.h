@@ -5,6 +5,10 @@
 
 namespace tandemfs {
 
+// The superblock, the view record and reserved blocks. Zeroing them also removes the signatures
+// of most other filesystems.
+inline constexpr uint64_t kVolumeHeaderBytes = 64 * kKibibyte;
+
 // A size or count of 0 selects a default that suits the size of the device.
 struct FormatOptions {
   uint32_t slot_count = 0;     // The most nodes that can mount the volume at once.

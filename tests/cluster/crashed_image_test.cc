@@ -242,6 +242,12 @@ TEST_F(CrashedImageTest, ZeroedLogHeaderLosesNothing) {
   expect_all_messages();
 }
 
+TEST_F(CrashedImageTest, RepairWithOnlyTheHeaderOfTheLogReportsTheLoss) {
+  std::filesystem::resize_file(log_path, kBlockBytes);
+  expect_refusal({"fsck", "--repair", image_path}, "--salvage-log");
+  expect_salvage_reports("writes are lost");
+}
+
 TEST_F(CrashedImageTest, RepairWithoutTheLogReportsTheLoss) {
   std::filesystem::remove(log_path);
   expect_refusal({"fsck", "--repair", image_path}, "--salvage-log");

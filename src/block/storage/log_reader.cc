@@ -213,6 +213,10 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image, bool re
         ENOTSUP, fmt::format("{} is not an intent log of version {} to {}", log.get_path().string(),
                              kUnstampedLogVersion, kLogVersion));
   }
+  // Without the parity slots, nothing would show that a log extended with zeros has lost groups.
+  if (header.version > kLinearLogVersion && log.get_size() < kSlotsEndOffset) {
+    return make_log_damage_error(log.get_path(), "is truncated before its first group");
+  }
   if (header.tail_position % kBlockBytes != 0 || header.area_bytes < kMinLogBytes - kBlockBytes ||
       header.area_bytes + kBlockBytes != log.get_size()) {
     return make_error(EINVAL,

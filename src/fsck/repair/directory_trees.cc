@@ -112,6 +112,15 @@ Task<Status> DirectoryTrees::salvage_entries(DirectoryTree& tree, PageReference 
   if (context_.extract_valid_image(block, reference.address)) {
     co_return Status();  // It has another owner.
   }
+  // All directories have one hash key, so it does not exclude a misdirected write of another's
+  // page.
+  if (const auto image =
+          extract_image(block, get_page_header(block).address, context_.superblock.volume_id)) {
+    if (const auto misdirected = DirectoryPage::decode(*image);
+        !misdirected || misdirected->inode_address != tree.address) {
+      co_return Status();
+    }
+  }
   DirectoryPage page{{.first_hash = reference.first_hash, .last_hash = reference.last_hash}};
   const size_t fixed_bytes = DirectoryEntry().get_encoded_bytes();
   for (ByteSpan rest = block; rest.size() > fixed_bytes; rest = rest.subspan(1)) {

@@ -9,7 +9,8 @@
 namespace tandemfs {
 namespace {
 
-// For extent nodes, rebuilt directories and lost+found.
+constexpr uint64_t kMinExtentsPerNode = 64;  // Including the index nodes.
+// For rebuilt directories and lost+found.
 constexpr uint64_t kMetadataBlockCount = 64;
 
 auto find_addresses(const std::set<uint64_t>& addresses, const Extent& extent) {
@@ -82,8 +83,9 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
       co_await find_foreign_blocks(file.inode, tree.extents);
   if (!claim_extents(file, tree.extents, foreign_addresses) || has_lost_extents) {
     is_intact = false;
-    const uint64_t kept_count =
-        file.inode.block_count + count_blocks(file.extents) + file.shared_extents.size();
+    const uint64_t kept_count = file.inode.block_count + count_blocks(file.extents) +
+                                file.shared_extents.size() +
+                                (has_lost_extents ? 0 : tree.node_addresses.size());
     file.lost_block_count = stated_block_count - std::min(stated_block_count, kept_count);
   }
   if (context_.should_verify_data) {
@@ -259,7 +261,8 @@ bool FileRepairer::claim_extents(DamagedFile& file, std::span<const Extent> exte
 }
 
 bool FileRepairer::can_allocate_data(uint64_t block_count) const {
-  return block_count == 0 || space_.has_free_blocks(block_count + kMetadataBlockCount);
+  return block_count == 0 || space_.has_free_blocks(block_count + block_count / kMinExtentsPerNode +
+                                                    kMetadataBlockCount);
 }
 
 // A hole would read as zeros, so each lost block is replaced by one that fails its checksum, or on

@@ -1,6 +1,7 @@
 #include "fsck/repair/superblock_repair.h"
 
 #include "format/region_page.h"
+#include "journal/mkfs.h"
 #include "journal/replay.h"
 #include "runtime/scheduler.h"
 
@@ -11,9 +12,26 @@ namespace {
 constexpr uint64_t kCopySearchBytes = 2 * kMaxJournalBytes;
 constexpr uint64_t kReadBytes = 4 * kMebibyte;
 
-Task<Result<std::optional<SuperblockCopy>>> find_newest_copy(BlockDevice& device,
-                                                             const ProgressCallback& on_progress) {
-  std::optional<SuperblockCopy> newest;
+// Whether the root inode or the first region page is where `superblock` expects it.
+Task<Result<bool>> has_matching_page(BlockDevice& device, const Superblock& superblock) {
+  for (const uint64_t address : {superblock.root_inode_address, superblock.get_region_address(0)}) {
+    if (address + kSectorBytes <= device.get_size()) {
+      const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));
+      if (extract_image(sector, address, superblock.volume_id)) {
+        co_return true;
+      }
+    }
+  }
+  co_return false;
+}
+
+// Only the first slot's copy is at an address that no earlier volume and no file's data can have.
+// Any other must be supported by the damaged superblock or by the volume's pages.
+Task<Result<std::optional<SuperblockCopy>>> find_copy(BlockDevice& device,
+                                                      const Superblock& damaged,
+                                                      const ProgressCallback& on_progress) {
+  std::optional<SuperblockCopy> best;
+  std::tuple<bool, bool, int64_t> best_rank;
   const uint64_t end = round_down(std::min(kCopySearchBytes, device.get_size()), kBlockBytes);
   for (uint64_t start = 0; start < end; start += kReadBytes) {
     on_progress("searching for a superblock", start, end);
@@ -21,12 +39,22 @@ Task<Result<std::optional<SuperblockCopy>>> find_newest_copy(BlockDevice& device
     for (uint64_t offset = kSectorBytes; offset < bytes.size(); offset += kBlockBytes) {
       const auto copy =
           decode_superblock_copy(ByteSpan(bytes).subspan(offset, kSectorBytes), start + offset);
-      if (copy && (!newest || copy->write_time_ns > newest->write_time_ns)) {
-        newest = copy;
+      if (!copy) {
+        continue;
+      }
+      if (start + offset == kVolumeHeaderBytes + kSectorBytes) {
+        co_return copy;
+      }
+      const bool has_page = CO_TRY(co_await has_matching_page(device, copy->superblock));
+      const std::tuple rank(copy->superblock.volume_id == damaged.volume_id, has_page,
+                            copy->write_time_ns);
+      if (!best || rank > best_rank) {
+        best = copy;
+        best_rank = rank;
       }
     }
   }
-  co_return newest;
+  co_return best;
 }
 
 // The volume may have grown since the copy was written. It extends to the last chunk that a region
@@ -84,7 +112,7 @@ Task<Result<LoadedSuperblock>> load_superblock(BlockDevice& device, const Repair
   if (has_magic && error.code != EIO) {
     co_return tl::unexpected(error);
   }
-  auto copy = CO_TRY(co_await find_newest_copy(device, options.on_progress));
+  auto copy = CO_TRY(co_await find_copy(device, stored, options.on_progress));
   if (!copy) {
     co_return make_error(error.code, error.message + "; no copy of a superblock was found");
   }

@@ -42,6 +42,42 @@ TEST_P(SharedBlockTest, BlocksStayWithTheFileWhoseChecksumsMatch) {
   EXPECT_THAT(changes, testing::Not(HasSubstr(intact_path)));
 }
 
+TEST_F(RepairTest, HoleOfAFileWithExtentNodesAndASharedBlockStaysAHole) {
+  constexpr uint64_t kBlockCount = 300;
+  const InodeId first = create_file(0, root, "first");
+  const InodeId second = create_file(0, root, "second");
+  const bool is_first_lower = first.number < second.number;
+  for (uint64_t block = 0; block < kBlockCount; ++block) {
+    ASSERT_TRUE(block == 1 || write(0, is_first_lower ? second : first, block * kBlockBytes,
+                                    std::string(kBlockBytes, 'x')));
+  }
+  stop_cleanly();
+  const std::string holed_path = is_first_lower ? "/second" : "/first";
+  const auto holed = edit_page<InodePage>(get_address(holed_path));
+  ASSERT_EQ(holed.extent_depth, 1);
+  const Extent shared =
+      clip_extent(edit_page<ExtentNodePage>(holed.items.at(0).address).items.at(0), 0, 1);
+  edit_page<InodePage>(get_address(is_first_lower ? "/first" : "/second"), [&](InodePage& inode) {
+    inode.size = kBlockBytes;
+    inode.block_count = 1;
+    inode.items = {shared};
+  });
+  EXPECT_EQ(repair_and_read_tree().at(holed_path), tree.at(holed_path));
+}
+
+TEST_F(RepairTest, StaleInodeThatExceedsTheFreeSpaceIsRepaired) {
+  stop_cleanly();
+  edit_page<InodePage>(get_address("/small-0"), [](InodePage& inode) {
+    inode.size = kVolumeBytes;
+    inode.block_count = kVolumeBytes / kBlockBytes + 1;
+    inode.extent_depth = 1;
+    inode.items = {{0, 0}};
+  });
+  tree["/small-0"].size = kVolumeBytes;
+  tree["/small-0"].content_hash = 0;
+  EXPECT_EQ(repair_and_read_tree(), tree);
+}
+
 INSTANTIATE_TEST_SUITE_P(FreeSpace, SharedBlockTest, testing::Bool());
 
 }  // namespace

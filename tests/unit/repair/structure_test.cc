@@ -272,6 +272,42 @@ TEST_F(StructureTest, CorruptSuperblockIsRestored) {
   EXPECT_EQ(repair_and_read_tree(), tree);
 }
 
+// A file can hold the image of another volume.
+TEST_F(StructureTest, SuperblockCopyOfAnotherVolumeIsNotUsed) {
+  SuperblockCopy foreign{superblock, INT64_MAX};
+  foreign.superblock.volume_id = ~superblock.volume_id;
+  foreign.superblock.journal_bytes += kBlockBytes;
+  foreign.superblock.region_table_offset += kBlockBytes * superblock.slot_count;
+  foreign.superblock.chunks_offset += superblock.chunk_bytes;
+  foreign.superblock.root_inode_address += superblock.chunk_bytes;
+  const uint64_t address = get_superblock_copy_address(foreign.superblock, 1);
+  const Bytes foreign_sector = encode_superblock_copy(foreign);
+  ASSERT_TRUE(decode_superblock_copy(foreign_sector, address));
+  const Bytes volume = disk.read_immediately(0, kVolumeBytes);
+  for (const bool has_first_copy : {true, false}) {
+    disk.write_immediately(0, volume);
+    disk.write_immediately(address, foreign_sector);
+    flip_bit(offsetof(Superblock, volume_id));
+    if (!has_first_copy) {
+      flip_bit(get_superblock_copy_address(superblock, 0));
+    }
+    run_repair();
+    const Bytes sector = disk.read_immediately(0, kSectorBytes);
+    ASSERT_EQ(decode_superblock(sector, kVolumeBytes).value().volume_id, superblock.volume_id);
+  }
+  mount_all_nodes();
+  EXPECT_EQ(read_tree(), tree);
+}
+
+TEST_F(StructureTest, MisdirectedPageGivesNoNameToAnotherDirectory) {
+  const uint64_t source_address = read_inode("/a/b/c").directory_root_address;
+  disk.write_immediately(read_inode("/empty").directory_root_address,
+                         disk.read_immediately(source_address, kBlockBytes));
+  remove_entry("/a/b/c", "deep");
+  const Tree actual = repair_and_read_tree();
+  EXPECT_EQ(actual, move_to_lost_and_found(tree, "/a/b/c/deep", actual));
+}
+
 TEST_F(StructureTest, MissingSuperblockIsRestoredOnlyOnRequest) {
   disk.write_immediately(0, Bytes(kMebibyte));
   const uint64_t write_count = disk.get_statistics().write_count;
