@@ -14,6 +14,7 @@ An upgrade therefore removed every mount.
 | Which states a build accepts | A hash of the sizes of all shared arrays, and a number that developers raise | The program file's identity: no upgrade could pass. A hash of the source: each changed comment would refuse one |
 | A broken program | A trial in a child, and a rollback through a descriptor of the old program | The trial alone: it cannot join the cluster, because the node's id is in use |
 | The configuration of a rollback | A copy of the text and the key that the previous program had read, in a memory file | The files: an edited `lease` or order of `lock_servers` passed the trial, and then failed both programs, so the mount hung after a "rollback" (bug 430) |
+| A changed address or key | The trial asks the servers for the volume | A rollback after a timeout: calls hang meanwhile, and a long lease looks the same ([bug 622](bugs/622-reload-with-wrong-servers.md)) |
 | The old process's end | It abandons its admission and exits | SIGKILL: all nodes that need its locks would wait for a lease. A clean unmount: it drops the references of open files, so unlinked ones would be freed |
 | File locks | Wait for a moment without any | Passing them on: the lock servers tie them to the process's instance. Killing the holders: a planned change must not do that unasked |
 

@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/daemon.h"
+#include "cli/reload_check.h"
 #include "fuse/mount/mount.h"
 #include "fuse/process/node_privileges.h"
 #include "fuse/restart/supervisor.h"
@@ -88,11 +89,19 @@ Result<int> run_mount_command(const Arguments& arguments) {
                        fuse_options, link);
     }));
   };
+  const auto check_reload = [&](const ConfigurationCopy& previous_copy, uint64_t volume_id) {
+    // If this program cannot parse the previous text, every address counts as changed.
+    const Settings previous =
+        parse_settings(arguments.sources, previous_copy.config_text).value_or(Settings());
+    return check_reloaded_cluster({previous.cluster, ClusterKey{previous_copy.key}},
+                                  {settings.cluster, key}, volume_id);
+  };
   return run_supervisor({.mount_points = fuse_options.mount_points,
                          .pid_path = arguments.pid_path,
                          .on_mounted = notify_readiness,
                          .run_node = run_node,
                          .is_reloadable = true,
+.check_reload = check_reload,
                          .configuration = copy},
                         std::move(handover));
 }

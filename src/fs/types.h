@@ -72,6 +72,9 @@ struct Credentials {
   std::function<bool(InodeId inode)> may_be_mount_point;
   // If set, called for each change of this caller before its record is sent.
   std::function<void(const JournaledChange&)> on_change_journaled;
+  // Whether the call has returned without a reply, because `connection` was aborted. Null: never.
+  bool (*has_connection_ended)(int connection) = nullptr;
+  int connection = -1;
 };
 
 // The route by which a caller changes a file, which decides which file locks and cached pages

@@ -61,6 +61,14 @@ Task<Status> run_writer_check(LostFileLocks& lost_locks, Writer writer, WriterCh
   co_return {};
 }
 
+// Precedes each run of a change's body. The last run has all its locks and commits without a wait,
+// so no change follows a call that has seen the state after its own call had returned.
+Status check_connection(const Credentials& caller) {
+  return caller.has_connection_ended != nullptr && caller.has_connection_ended(caller.connection)
+             ? make_error(ECONNABORTED)
+             : Status();
+}
+
 // Fails with EIO for a former holder of a lost file lock. It precedes each change, in its session.
 Status check_writer(Transaction& transaction, LostFileLocks& lost_locks, const Writer& writer) {
   if (!lost_locks.must_check_calls()) {
@@ -78,6 +86,7 @@ struct DataChangeBody {
   BodyResult<Body> operator()(Transaction& transaction) {
     transaction.data_change = &change;
     transaction.report_change_to(caller);
+    TRY(check_connection(caller));
     TRY(check_writer(transaction, sessions.get_node().lost_file_locks,
                      make_writer(caller, change.file)));
     return body(transaction);
@@ -475,6 +484,7 @@ class ClusterFileSystem final : public FileSystem {
     return supervisor_.run_operation(
         [this, &caller, body = std::move(body)](Transaction& transaction) -> BodyResult<Body> {
           transaction.report_change_to(caller);
+          TRY(check_connection(caller));
           TRY(check_writer(transaction, node_.lost_file_locks, make_writer(caller)));
           return body(transaction);
         },

@@ -235,11 +235,11 @@ void SessionSupervisor::start_membership_client() {
   if (RestartRecorder* const recorder = options.restart_recorder) {
     const uint64_t volume_id = node_.superblock.volume_id;
     const uint64_t incarnation = node_.incarnation;
-    node_.membership->track_durable_record(
-        volume_id == inherited_view_.volume_id ? inherited_view_.version : RecordVersion{},
-        [=](RecordVersion version) {
-          recorder->record_durable_view({volume_id, incarnation, version});
-        });
+    const auto record_view = [=](RecordVersion version) {
+      recorder->record_durable_view({volume_id, incarnation, version});
+    };
+    record_view(inherited_view_.version);  // Each later process then knows the volume.
+    node_.membership->track_durable_record(inherited_view_.version, record_view);
     if (inherited_identity_) {
       inherited_identity_->has_verified_file_locks &= node_.file_locks.has_locks();
     }
@@ -263,8 +263,11 @@ Task<Status> SessionSupervisor::verify_incarnation(BlockDevice& device,
 
 Task<Result<Superblock>> SessionSupervisor::read_verified_superblock(BlockDevice& device) {
   const Superblock superblock = CO_TRY(co_await read_superblock(device));
-  if (node_.membership && superblock.volume_id != node_.superblock.volume_id) {
-    co_return make_error(ENXIO, "it serves another volume");
+  // The error is permanent: this node's heartbeats would keep the other volume from being mounted.
+  const uint64_t mounted_id =
+      node_.membership ? node_.superblock.volume_id : inherited_view_.volume_id;
+  if (mounted_id != 0 && superblock.volume_id != mounted_id) {
+    co_return make_error(ESTALE, "the block server serves another volume");
   }
   CO_TRY(co_await verify_incarnation(device, superblock));
   if (previous_tail_) {

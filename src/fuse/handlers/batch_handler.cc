@@ -9,6 +9,7 @@
 #include "fuse/process/caller_memory.h"
 #include "fuse/process/thread_files.h"
 #include "fuse/protocol/batch_parser.h"
+#include "fuse/restart/kernel_mount.h"
 
 namespace tandemfs {
 namespace {
@@ -207,7 +208,7 @@ class Batch : boost::noncopyable {
       }
     }
     if (!bodies.empty()) {
-      bodies = co_await memory_->run_transfers(std::move(bodies));
+      bodies = co_await run_transfers(std::move(bodies));
     }
     std::vector<Item*> gets;
     contents.reserve(group.size());
@@ -226,7 +227,7 @@ class Batch : boost::noncopyable {
     }
     co_await scope.join();
     if (!contents.empty()) {
-      contents = co_await memory_->run_transfers(std::move(contents));
+      contents = co_await run_transfers(std::move(contents));
     }
     for (size_t index = 0; index < gets.size(); ++index) {
       if (!contents[index].has_succeeded) {
@@ -274,11 +275,20 @@ class Batch : boost::noncopyable {
     co_return {};
   }
 
+  // After an abort of the connection, the call has returned and its memory has another use. A put
+  // of such memory fails at its commit.
+  Task<std::vector<MemoryTransfer>> run_transfers(std::vector<MemoryTransfer> transfers) const {
+    if (has_connection_ended(request_.get_device())) {
+      co_return transfers;
+    }
+    co_return co_await memory_->run_transfers(std::move(transfers));
+  }
+
   // Returns the data. The system calls report a bad address, and can reach any memory.
   Task<Result<Bytes>> transfer_part(MemoryTransfer transfer) const {
     std::vector<MemoryTransfer> transfers;
     transfers.push_back(std::move(transfer));
-    transfers = co_await memory_->run_transfers(std::move(transfers));
+    transfers = co_await run_transfers(std::move(transfers));
     if (!transfers[0].has_succeeded) {
       CO_TRY(decline_operation());
     }

@@ -52,6 +52,8 @@ struct MountContext : boost::noncopyable {
   WriteLimiter write_limiter;
   bool are_read_buffers_pinned = false;
   RequestTable requests{connection};
+  // For the waits of handlers that can last indefinitely without a fault. A stop closes it.
+  TaskScope unbounded_waits;
   TaskScope handlers;
 };
 

@@ -9,6 +9,7 @@
 
 #include "base/counter.h"
 #include "fuse/process/thread_files.h"
+#include "fuse/restart/kernel_mount.h"
 
 namespace tandemfs {
 namespace {
@@ -121,7 +122,9 @@ Credentials get_credentials(const Request& request) {
           .read_protected_regular = read_protected_regular,
           .on_change_journaled = [&request](const JournaledChange& change) {
             request.record_change(change);
-          }};
+          },
+          .has_connection_ended = has_connection_ended,
+          .connection = request.get_device()};
 }
 
 Credentials get_credentials(const Request& request, std::array<InodeId, 4> checked_inodes) {

@@ -40,6 +40,8 @@ bool Request::send_reply(int error, ByteSpan body) {
   return table_.connection_.write_reply(table_.device_, header_.unique, record_, error, body);
 }
 
+int Request::get_device() const { return table_.device_; }
+
 void Request::record_change(const JournaledChange& change) const {
   if (record_ != nullptr) {
     record_->record_change(change);

@@ -68,6 +68,7 @@ class Request : public ListHook,
 
   // Precedes the journal write of each change that the request makes.
   void record_change(const JournaledChange& change) const;
+  int get_device() const;
   bool has_record() const { return record_ != nullptr; }
   // Follows the reply. The caller must pass the record to ConnectionState::erase_request.
   RequestRecord& release_record() { return *std::exchange(record_, nullptr); }

@@ -19,9 +19,13 @@ bool may_add_watch(uint32_t uid) {
   return watch_owners.size() + (uid == 0 ? 0 : watch_owners.count(uid)) < kMaxWatchCount;
 }
 
-Task<> wait_for_event(NameEventQueue& queue, int timeout_ms) {
-  co_await queue.wait_for_event(
-      timeout_ms < 0 ? Instant::max() : get_time() + std::chrono::milliseconds(timeout_ms));
+// Fails if the node stops.
+Task<Status> wait_for_event(MountContext& context, NameEventQueue& queue, int timeout_ms) {
+  const Instant deadline =
+      timeout_ms < 0 ? Instant::max() : get_time() + std::chrono::milliseconds(timeout_ms);
+  const auto wait = [&]() -> Task<> { co_await queue.wait_for_event(deadline); };
+  const bool has_finished = (co_await context.unbounded_waits.run(wait())).has_value();
+  co_return has_finished ? Status() : make_error(ENOTCONN);
 }
 
 Bytes take_events(NameEventQueue& queue) {
@@ -75,11 +79,12 @@ Task<Status> WatchHandler::read_events(Request& request) {
     if (request.is_interrupted) {
       interruption.close();
     }
-    const auto result = co_await interruption.run(wait_for_event(watch.get_queue(), timeout_ms));
+    const auto result = co_await interruption.run(wait_for_event(context_, watch.get_queue(), timeout_ms));
     request.interruption = nullptr;
     if (!result) {
       co_return make_error(EINTR);
     }
+    CO_TRY(*result);
   }
   if (watch.has_failed()) {
     co_return make_error(EIO);

@@ -29,6 +29,10 @@ constexpr Duration kPageDropTimeout = std::chrono::seconds(1);
 constexpr Duration kEvictionRetryInterval = std::chrono::milliseconds(20);
 constexpr int kMaxEvictionRetryCount = 50;
 
+// With FuseOptions::unmount_timeout, it is below the 90 s after which systemd kills a service.
+constexpr Duration kMaxDrainDuration = std::chrono::seconds(70);
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(100);
+
 using Notifiers = std::vector<std::unique_ptr<Notifier>>;
 
 // Tells an unmount from an abort, for which the device reports the same error.
@@ -90,11 +94,7 @@ class NodeProcess {
               SupervisorLink& link)
       : loop_(loop), notifiers_(notifiers), options_(options), link_(link) {
     // Mounts count, and not requests: the callers of one mount wait for each other in the kernel.
-    loop.enable_send_batching([this] {
-      return std::ranges::count_if(sessions_, [](FuseSession& session) {
-        return session.get_context().handlers.get_task_count() > 0;
-      });
-    });
+    loop.enable_send_batching([this] { return count_busy_mounts(); });
   }
 
   Task<Status> run_until_stopped(MountOptions mount_options) {
@@ -165,9 +165,11 @@ class NodeProcess {
     file_system->resume_membership();
     signal_scope.close();
     stoppable_.close();
-    const bool has_left =
-        (co_await run_with_timeout(leave_cluster(*file_system), options_.unmount_timeout))
-            .has_value();
+    TaskScope leaving_scope;
+    TaskScope timer_scope;
+    timer_scope.spawn(close_after_unmount_timeout(leaving_scope, *file_system));
+    const bool has_left = (co_await leaving_scope.run(leave_cluster(*file_system))).has_value();
+    timer_scope.close();
     sessions_.clear();
     CO_TRY(server_id_status_);
     if (!has_left) {
@@ -273,6 +275,24 @@ class NodeProcess {
     if (!server_id_status_) {
       stoppable_.close();
     }
+  }
+
+  // A long call, such as a large put, is no sign of a failure.
+  Task<> close_after_unmount_timeout(TaskScope& scope, const FileSystem& file_system) {
+    const Instant drain_deadline = get_time() + kMaxDrainDuration;
+    for (Instant deadline = get_time() + options_.unmount_timeout; get_time() < deadline;) {
+      co_await sleep_for(kDrainPollInterval);
+      if (get_time() < drain_deadline && count_busy_mounts() > 0 && !file_system.is_stalled()) {
+        deadline = get_time() + options_.unmount_timeout;
+      }
+    }
+    scope.close();
+  }
+
+  size_t count_busy_mounts() {
+    return std::ranges::count_if(sessions_, [](FuseSession& session) {
+      return session.get_context().handlers.get_task_count() > 0;
+    });
   }
 
   Task<> leave_cluster(FileSystem& file_system) {

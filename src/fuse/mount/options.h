@@ -14,8 +14,8 @@ struct FuseOptions {
   // ones. Cached entries save no request, and the kernel can take quadratic time to drop a
   // directory's.
   size_t max_node_count = 4096;
-  // Limit on leaving the cluster at shutdown. After it the node exits and is recovered as after
-  // a crash.
+  // Limit on leaving the cluster at shutdown, without the time in which the node serves the calls
+  // in progress. After it the node exits and is recovered as after a crash.
   Duration unmount_timeout = std::chrono::seconds(10);
   Duration polling_duration{};           // See EventLoop::set_polling_duration.
   bool serves_rename_ioctl = false;      // See ControlChannel.

@@ -187,6 +187,7 @@ Task<Status> FuseSession::serve_requests() {
 
 void FuseSession::start_draining() {
   is_draining_ = true;
+  adapter_->unbounded_waits.close();
   if (has_served_) {
     drain_scope_.spawn(drain_requests());
   }

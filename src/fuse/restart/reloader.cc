@@ -53,7 +53,7 @@ void Reloader::handle_request(pid_t requester_id, int value, int node_socket) {
     return;
   }
   requester_id_ = requester_id;
-  if (const Status status = run_trial(program_path_, files_); !status) {
+  if (const Status status = run_trial(program_path_, configuration_, files_); !status) {
     spdlog::error("the reload is refused: {}", status.error().to_string());
     finish_request(ReloadReply::kUnusableProgram);
     return;

@@ -72,6 +72,8 @@ class Supervisor {
                         "tandemfs; only a new start of the node can run this one");
     }
     if (handover && handover->kind == Handover::Kind::kTrial) {
+      TRY(options_.check_reload(handover->previous_configuration.value_or(ConfigurationCopy()),
+                                link_.get_volume_id()));
       return kSuccessfulTrialExitCode;
     }
     reloader_.emplace(files_, link_, options_.configuration, std::move(handover));

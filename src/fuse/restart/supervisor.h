@@ -19,6 +19,8 @@ struct SupervisorOptions {
   std::function<int(SupervisorLink&)> run_node;
   // Whether running the command line again gives a supervisor of the same mounts; see reloader.h.
   bool is_reloadable = false;
+  // Runs in a trial. Fails if the configuration would not serve the volume of the mounts.
+  std::function<Status(const ConfigurationCopy& previous, uint64_t volume_id)> check_reload;
   ConfigurationCopy configuration;
 };
 

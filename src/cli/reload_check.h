@@ -1,0 +1,21 @@
+#pragma once
+
+// The part of a reload's trial that uses the network.
+
+#include "membership/view.h"
+#include "net/cluster_key.h"
+
+namespace tandemfs {
+
+struct ClusterAccess {
+  ClusterConfig config;
+  ClusterKey key;
+};
+
+// Fails unless `next` leads to the volume `volume_id`, which the node serves through `previous`. A
+// node process cannot tell a wrong address or key from an outage, so changed ones must work now.
+// Unchanged ones need no server, which may be restarting or have another protocol version.
+Status check_reloaded_cluster(const ClusterAccess& previous, const ClusterAccess& next,
+                              uint64_t volume_id);
+
+}  // namespace tandemfs
