@@ -101,7 +101,7 @@ Result<int> run_mount_command(const Arguments& arguments) {
                          .on_mounted = notify_readiness,
                          .run_node = run_node,
                          .is_reloadable = true,
-.check_reload = check_reload,
+                         .check_reload = check_reload,
                          .configuration = copy},
                         std::move(handover));
 }

@@ -29,9 +29,9 @@ Task<Status> check_servers(Network& network, const ClusterConfig& previous,
   const uint64_t boot_id = CO_TRY(co_await check_block_server(network, next, volume_id));
   const auto replies = co_await query_all_lock_servers(network, next, kQueryTimeout);
   std::optional<ServerMask> voter_mask;
-  for (size_t index = 0; index < replies.size(); ++index) {
-    if (replies[index] && replies[index]->view.boot_id == boot_id) {
-      voter_mask = voter_mask.value_or(0) | replies[index]->view.voter_mask;
+  for (const Result<LockServerStatus>& reply : replies) {
+    if (reply && reply->view.boot_id == boot_id) {
+      voter_mask = voter_mask.value_or(0) | reply->view.voter_mask;
     }
   }
   if (!voter_mask) {

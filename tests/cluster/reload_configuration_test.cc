@@ -42,7 +42,8 @@ class ReloadConfigurationTest : public FaultFixture {
   // All lock servers then use the new volume too.
   void replace_volume() {
     kill_processes({"node-0", "lock-0", "lock-1", "lock-2", "block"});
-    run_checked_command(make_tandemfs_command({"mkfs", "--force", "--size=256M", get_image_path()}));
+    run_checked_command(
+        make_tandemfs_command({"mkfs", "--force", "--size=256M", get_image_path()}));
     start_daemon("block", {"block-server", get_image_path()});
     for (const std::string id : {"0", "1", "2"}) {
       start_daemon("lock-" + id, {"lock-server", "--id", id});

@@ -52,6 +52,16 @@ class UnansweredCallTest : public FaultFixture {
     });
   }
 
+  // The call returns its byte count. The journal of this volume takes 512 KiB of it at a time.
+  BackgroundCall crash_during_write(int open_flags, const std::string& data) {
+    BackgroundCall call = crash_during_call([=, path = get_mount(0) / "file"] {
+      return static_cast<int>(write(open_file(path, open_flags).get(), data.data(), data.size()));
+    });
+    EXPECT_THAT(fs::file_size(get_mount(1) / "file"),
+                testing::AllOf(testing::Gt(kBlockBytes), testing::Lt(data.size())));
+    return call;
+  }
+
   int resume_call(const BackgroundCall& call) {
     signal_process("supervisor-0", SIGCONT);
     return wait_for_result(call, 60s);
@@ -96,6 +106,29 @@ TEST_F(UnansweredCallTest, PartialAllocationContinues) {
   EXPECT_EQ(resume_call(call), 0);
   EXPECT_EQ(fs::file_size(get_mount(1) / "file"), kFileBytes);
   EXPECT_EQ(fs::file_size(get_mount(0) / "file"), kFileBytes);
+}
+
+TEST_F(UnansweredCallTest, PartialWriteContinues) {
+  const std::string data = generate_data(1'000'000, 1);
+  const BackgroundCall call = crash_during_write(O_WRONLY, data);
+  write_range(open_file(get_mount(1) / "file", O_WRONLY), 0, "later");
+  EXPECT_EQ(resume_call(call), data.size());
+  EXPECT_TRUE(read_file(get_mount(1) / "file") == "later" + data.substr(5));
+}
+
+TEST_F(UnansweredCallTest, PartialAppendContinues) {
+  const std::string data = generate_data(1'000'000, 1);
+  EXPECT_EQ(resume_call(crash_during_write(O_WRONLY | O_APPEND, data)), data.size());
+  EXPECT_TRUE(read_file(get_mount(1) / "file") == "data" + data);
+}
+
+TEST_F(UnansweredCallTest, PartialAppendIsShortIfAnotherHasFollowedIt) {
+  const std::string data = generate_data(1'000'000, 1);
+  const BackgroundCall call = crash_during_write(O_WRONLY | O_APPEND, data);
+  const std::string prefix = read_file(get_mount(1) / "file");
+  ASSERT_EQ(try_write(open_file(get_mount(1) / "file", O_WRONLY | O_APPEND), "later"), 0);
+  EXPECT_EQ(resume_call(call), prefix.size() - 4);
+  EXPECT_TRUE(read_file(get_mount(0) / "file") == prefix + "later");
 }
 
 TEST_F(UnansweredCallTest, PunchedHoleKeepsALaterWrite) {

@@ -27,6 +27,9 @@ Task<Result<bool>> is_append(KernelSize& kernel_size, const DirectWrite& write) 
 Task<Result<WriteResult>> write_remainder(FileSystem& file_system, KernelSize& kernel_size,
                                           const DirectWrite& write, uint64_t written_count) {
   const bool appends = CO_TRY(co_await is_append(kernel_size, write));
+  if (appends && write.inherited_byte_count != 0) {
+    co_return make_error(EINTR);
+  }
   const WriteResult result = CO_TRY(co_await file_system.write(
       write.caller, write.inode,
       appends ? std::nullopt : std::optional(write.offset + written_count),
@@ -45,14 +48,19 @@ Task<Result<WriteResult>> run_direct_write(FileSystem& file_system, KernelSize& 
   OpenFile file = write.file;
   file.requires_end_of_file =
       write.has_append_flag || kernel_size.may_be_append_offset(write.offset);
-  const Result<WriteResult> result =
-      co_await file_system.write(write.caller, write.inode, write.offset, write.data, file);
+  const uint64_t inherited_count = write.inherited_byte_count;
+  Result<WriteResult> result =
+      co_await file_system.write(write.caller, write.inode, write.offset + inherited_count,
+                                 write.data.subspan(inherited_count), file);
+  if (result) {
+    result->byte_count += inherited_count;
+  }
   if (!file.requires_end_of_file ||
       (result ? result->byte_count == write.data.size() : result.error().code != kNotAtEndOfFile)) {
     co_return result;
   }
-  const Result<WriteResult> total =
-      co_await write_remainder(file_system, kernel_size, write, result ? result->byte_count : 0);
+  const Result<WriteResult> total = co_await write_remainder(
+      file_system, kernel_size, write, result ? result->byte_count : inherited_count);
   co_return total || !result ? total : result;
 }
 

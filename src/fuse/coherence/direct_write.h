@@ -15,11 +15,13 @@ struct DirectWrite {
   OpenFile file;
   bool has_append_flag = false;  // The descriptor has O_APPEND.
   uint64_t offset = 0;
+  // The prefix of `data` that an earlier process of the node has written. A result includes it.
+  uint64_t inherited_byte_count = 0;
   ByteSpan data;
 };
 
 // Fails with EINTR, and writes nothing, if the write may be either an append or an overwrite of
-// another node's data.
+// another node's data. So it does for the rest of an inherited append that another has followed.
 Task<Result<WriteResult>> run_direct_write(FileSystem& file_system, KernelSize& kernel_size,
                                            const DirectWrite& write);
 

@@ -120,9 +120,8 @@ Credentials get_credentials(const Request& request) {
           .permits_write_buffer = permits_write_buffer(request),
           .has_capability = has_capability,
           .read_protected_regular = read_protected_regular,
-          .on_change_journaled = [&request](const JournaledChange& change) {
-            request.record_change(change);
-          },
+          .on_change_journaled =
+              [&request](const JournaledChange& change) { request.record_change(change); },
           .has_connection_ended = has_connection_ended,
           .connection = request.get_device()};
 }

@@ -60,7 +60,8 @@ void DirectoryHandlers::restore_handle(const HandleRecord& handle) {
   ++node.open_count;
   directory_handles_[handle.handle] =
       std::make_unique<DirectoryHandle>(context_.connection.get_listings().wrap_listing(
-          handle.handle, context_.file_system.open_listing(node.inode), /*is_inherited=*/true));
+          handle.handle, context_.file_system.open_listing(node.inode),
+          /*is_inherited=*/handle.has_returned_entries));
   next_directory_handle_ = std::max(next_directory_handle_, handle.handle + 1);
 }
 

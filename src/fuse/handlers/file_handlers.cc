@@ -100,8 +100,7 @@ Task<Result<WriteResult>> run_limited_write(MountContext& context, Request& requ
   }
   WriteLimiter& limiter = context.write_limiter;
   const size_t byte_count = request.get_payload<fuse_write_in>().size();
-  CO_TRY(co_await limiter.begin_write(byte_count, request.private_copy,
-                                      kernel_size.is_write_call_awaited));
+  CO_TRY(co_await limiter.begin_write(byte_count, request, kernel_size.is_write_call_awaited));
   BOOST_SCOPE_EXIT_ALL(&) { limiter.end_write(byte_count); };
   write.data = request.get_payload<fuse_write_in>();
   co_return co_await run_direct_write(context.file_system, kernel_size, write);
@@ -158,7 +157,8 @@ Task<Status> write_file(MountContext& context, Request& request) {
                     .inode = context.get_inode(request),
                     .file = make_open_file(context, request, arguments.fh, arguments.lock_owner),
                     .has_append_flag = (arguments.flags & O_APPEND) != 0,
-                    .offset = arguments.offset};
+                    .offset = arguments.offset,
+                    .inherited_byte_count = request.get_inherited_byte_count()};
   kernel_size.begin_change();
   Result<WriteResult> result = co_await run_limited_write(context, request, kernel_size, write);
   kernel_size.end_write(arguments.fh, arguments.offset, result);

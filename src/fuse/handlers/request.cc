@@ -14,7 +14,10 @@ Request::Request(RequestTable& table, const ReceivedRequest& received)
       header_(*ByteReader(received.message).read_struct<fuse_in_header>()),
       stored_message_(received.stored_message) {
   if (stored_message_.empty()) {
-    private_copy.assign(received.message.begin(), received.message.end());
+    private_copy_.assign(received.message.begin(), received.message.end());
+  }
+  if (header_.opcode == FUSE_WRITE && record_ != nullptr) {
+    inherited_byte_count_ = static_cast<uint32_t>(record_->written_byte_count);
   }
   table.unindexed_requests_.push_back(*this);
 }
@@ -29,6 +32,10 @@ Request::~Request() {
 }
 
 void Request::reply_with_error(int error) {
+  if (inherited_byte_count_ != 0) {
+    try_reply(get_struct_bytes(fuse_write_out{.size = inherited_byte_count_}));
+    return;
+  }
   // After ENOSYS the connection would never send these again, and buffered writes rely on them.
   const bool disables_request =
       error == ENOSYS && (header_.opcode == FUSE_FSYNC || header_.opcode == FUSE_FLUSH);
@@ -38,6 +45,19 @@ void Request::reply_with_error(int error) {
 bool Request::send_reply(int error, ByteSpan body) {
   has_replied_ = true;
   return table_.connection_.write_reply(table_.device_, header_.unique, record_, error, body);
+}
+
+void Request::unload_message() {
+  if (record_ != nullptr && record_->message_copy.exists()) {
+    private_copy_ = Bytes();
+  }
+}
+
+Status Request::reload_message() {
+  if (get_message().empty()) {
+    private_copy_ = TRY(table_.connection_.read_message(*record_));
+  }
+  return {};
 }
 
 int Request::get_device() const { return table_.device_; }

@@ -33,7 +33,7 @@ class Request : public ListHook,
   // Can be 0 only for the requests that CallerFilter serves for any caller.
   pid_t get_thread_id() const { return static_cast<pid_t>(header_.pid); }
 
-  ByteSpan get_message() const { return stored_message_.empty() ? private_copy : stored_message_; }
+  ByteSpan get_message() const { return stored_message_.empty() ? private_copy_ : stored_message_; }
   // The structure that follows the header.
   template <typename Argument>
   const Argument& get_argument() const {
@@ -64,11 +64,18 @@ class Request : public ListHook,
   Status reply_with_struct(const Body& body) {
     return reply(get_struct_bytes(body));
   }
+  // A WRITE with an inherited byte count returns that count instead.
   void reply_with_error(int error);
 
   // Precedes the journal write of each change that the request makes.
   void record_change(const JournaledChange& change) const;
   int get_device() const;
+  // The bytes of a WRITE that an earlier process has stored.
+  uint32_t get_inherited_byte_count() const { return inherited_byte_count_; }
+  // Frees this process's copy of a message that the restart state can provide again. No view of
+  // the message may be used until reload_message has succeeded.
+  void unload_message();
+  Status reload_message();
   bool has_record() const { return record_ != nullptr; }
   // Follows the reply. The caller must pass the record to ConnectionState::erase_request.
   RequestRecord& release_record() { return *std::exchange(record_, nullptr); }
@@ -76,7 +83,6 @@ class Request : public ListHook,
   bool is_committed = false;  // The node's previous process has made its change durable.
   bool is_interrupted = false;
   TaskScope* interruption = nullptr;  // If set, INTERRUPT closes this scope.
-  Bytes private_copy;                 // Of a message for which the restart state has no room.
 
  private:
   bool send_reply(int error, ByteSpan body);
@@ -85,6 +91,8 @@ class Request : public ListHook,
   RequestRecord* record_;
   fuse_in_header header_;
   ByteSpan stored_message_;
+  Bytes private_copy_;  // Of a message that is not in the shared memory.
+  uint32_t inherited_byte_count_ = 0;
   bool has_replied_ = false;
 };
 

@@ -64,6 +64,18 @@ std::optional<fuse_fallocate_in> find_remaining_allocation(const RequestRecord& 
   return range.length != 0 ? std::optional(range) : std::nullopt;
 }
 
+// Returns the offset that a WRITE has reached, if only a part of it has taken effect.
+std::optional<uint64_t> find_end_of_partial_write(const RequestRecord& request) {
+  if (request.header.opcode != FUSE_WRITE ||
+      request.outcome != RequestRecord::Outcome::kCommitted) {
+    return std::nullopt;
+  }
+  const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
+  return request.written_byte_count < write.size
+             ? std::optional(write.offset + request.written_byte_count)
+             : std::nullopt;
+}
+
 void record_file_extension(ConnectionState& connection, NodeId node, uint64_t end_offset) {
   SizeBounds offsets = connection.get_append_offsets(node);
   offsets.max = std::max(offsets.max, end_offset);
@@ -203,6 +215,11 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
       repeated_requests.push_back({record, encode_struct(request.header)});
       append_struct(repeated_requests.back().message, *range);
       continue;
+    } else if (const std::optional<uint64_t> end_offset = find_end_of_partial_write(request)) {
+      record_file_extension(context.connection, request.header.nodeid, *end_offset);
+      repeated_request_count.add();
+      repeated_requests.push_back({record});
+      continue;
     } else if (request.outcome == RequestRecord::Outcome::kCommitted) {
       committed_request_count.add();
       if (is_removal(opcode)) {
@@ -210,10 +227,9 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
         continue;
       }
       reply = co_await finish_committed_request(context, request);
-    } else if (const ByteSpan message = context.connection.get_message(request);
-               request.outcome == RequestRecord::Outcome::kNoEffect && !message.empty()) {
+    } else if (request.outcome == RequestRecord::Outcome::kNoEffect) {
       repeated_request_count.add();
-      repeated_requests.push_back({record, Bytes(message.begin(), message.end())});
+      repeated_requests.push_back({record});
       continue;
     }
     context.rename_guard.record_other_request(static_cast<pid_t>(request.header.pid));

@@ -12,7 +12,7 @@ namespace tandemfs {
 
 struct RepeatedRequest {
   RequestRecord* record = nullptr;
-  Bytes message;  // It can ask for less than the original.
+  Bytes message;  // Empty for the original, which may be in a file. Another one asks for less.
 };
 
 // Restores the nodes and handles of the node's previous process, and answers those of its requests

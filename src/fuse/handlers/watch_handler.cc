@@ -54,6 +54,19 @@ Task<Status> require_linked_directory(FileSystem& file_system, InodeId id) {
 
 }  // namespace
 
+WatchHandler::WatchHandler(MountContext& context) : context_(context) {
+  for (const HandleRecord* const record : context.connection.get_handles().list_records()) {
+    if (record->watch_owner_uid) {
+      add_watch(record->handle, *record->watch_owner_uid);
+    }
+  }
+}
+
+void WatchHandler::add_watch(uint64_t handle, uint32_t uid) {
+  watch_owners.insert(uid);
+  watches_[handle] = {uid};
+}
+
 WatchHandler::~WatchHandler() {
   while (!watches_.empty()) {
     end_watch(watches_.begin()->first);
@@ -67,10 +80,17 @@ Task<Status> WatchHandler::read_events(Request& request) {
     if (!may_add_watch(uid)) {
       co_return make_error(EMFILE);
     }
-    watch_owners.insert(uid);
-    watches_[handle] = {uid, context_.file_system.watch_directory(context_.get_inode(request))};
+    add_watch(handle, uid);
+    if (HandleRecord* const record =
+            context_.connection.get_handles().find_record({request.get_node_id(), handle})) {
+      record->watch_owner_uid = uid;
+    }
   }
-  DirectoryWatch& watch = *watches_.at(handle).watch;
+  std::unique_ptr<DirectoryWatch>& started_watch = watches_.at(handle).watch;
+  if (!started_watch) {
+    started_watch = context_.file_system.watch_directory(context_.get_inode(request));
+  }
+  DirectoryWatch& watch = *started_watch;
   if (!watch.has_failed() && watch.get_queue().empty()) {
     const auto timeout_ms =
         *ByteReader(request.get_payload<fuse_ioctl_in>()).read_struct<int32_t>();
@@ -79,7 +99,8 @@ Task<Status> WatchHandler::read_events(Request& request) {
     if (request.is_interrupted) {
       interruption.close();
     }
-    const auto result = co_await interruption.run(wait_for_event(context_, watch.get_queue(), timeout_ms));
+    const auto result =
+        co_await interruption.run(wait_for_event(context_, watch.get_queue(), timeout_ms));
     request.interruption = nullptr;
     if (!result) {
       co_return make_error(EINTR);

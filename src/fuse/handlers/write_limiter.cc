@@ -3,7 +3,6 @@
 #include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
-#include "fs/buffer/spooled_bytes.h"
 #include "runtime/task_scope.h"
 
 namespace tandemfs {
@@ -19,21 +18,21 @@ constexpr Duration kProgressTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-ReadyOrTask<Status> WriteLimiter::begin_write(size_t byte_count, Bytes& message,
+ReadyOrTask<Status> WriteLimiter::begin_write(size_t byte_count, Request& request,
                                               Event& is_awaited) {
   if (byte_count > kMaxUnlimitedWriteBytes &&
       (!queue_.empty() || active_bytes_ + byte_count > kMaxActiveBytes)) {
-    return queue_write(byte_count, message, is_awaited);
+    return queue_write(byte_count, request, is_awaited);
   }
   active_bytes_ += byte_count;
   return Status();
 }
 
-Task<Status> WriteLimiter::queue_write(size_t byte_count, Bytes& message, Event& is_awaited) {
+Task<Status> WriteLimiter::queue_write(size_t byte_count, Request& request, Event& is_awaited) {
   queued_write_count.add();
-  const SpooledBytes spooled(std::exchange(message, {}));
+  request.unload_message();
   co_await wait_for_turn(byte_count, is_awaited);
-  message = CO_TRY(spooled.read_bytes());
+  CO_TRY(request.reload_message());
   active_bytes_ += byte_count;
   co_return {};
 }

@@ -1,9 +1,11 @@
 #pragma once
 
-// Bounds the memory of a mount's large writes in progress. The others wait in SpooledBytes. They
-// cannot stay unread in the kernel's queue, where they would delay requests that writes wait for.
+// Bounds the memory of a mount's large writes in progress. The others wait in the MessageStore.
+// They cannot stay unread in the kernel's queue, where they would delay requests that writes wait
+// for.
 
 #include "fs/node/file_system.h"
+#include "fuse/handlers/request.h"
 #include "runtime/ready_or_task.h"
 #include "runtime/wait.h"
 
@@ -13,11 +15,11 @@ class WriteLimiter {
  public:
   explicit WriteLimiter(FileSystem& file_system) : file_system_(file_system) {}
 
-  // `message` is the request's private copy, if it has one, and is empty during the wait. After a
+  // The wait invalidates the views of the message of `request`. After a
   // success, the caller must call end_write. Once `is_awaited` is set, the write moves to a second
   // queue with a higher limit: the active writes of two mounts can be appends that wait for each
   // other's queued writes.
-  ReadyOrTask<Status> begin_write(size_t byte_count, Bytes& message, Event& is_awaited);
+  ReadyOrTask<Status> begin_write(size_t byte_count, Request& request, Event& is_awaited);
   void end_write(size_t byte_count);
 
  private:
@@ -25,7 +27,7 @@ class WriteLimiter {
     Event is_first;
   };
 
-  Task<Status> queue_write(size_t byte_count, Bytes& message, Event& is_awaited);
+  Task<Status> queue_write(size_t byte_count, Request& request, Event& is_awaited);
   Task<> wait_for_turn(size_t byte_count, Event& is_awaited);
   // Returns when the caller is first in `queue`, and active_bytes_ is at most `max_active_bytes`.
   Task<> wait_in_queue(IntrusiveList<QueuedWrite>& queue, uint64_t max_active_bytes);

@@ -147,14 +147,20 @@ Task<Status> FuseSession::serve_requests() {
   if (!std::exchange(has_served_, true)) {
     link_.record_successful_start();
   }
-  for (const auto& [record, message] : std::exchange(inherited_requests_, {})) {
-    const ReceivedRequest received{message, record};
+  for (const auto& [record, reduced_message] : std::exchange(inherited_requests_, {})) {
+    const Result<Bytes> message =
+        reduced_message.empty() ? connection_.read_message(*record) : reduced_message;
+    if (!message) {
+      Request(adapter_->requests, {get_struct_bytes(record->header), record}).reply_with_error(EIO);
+      continue;
+    }
+    const ReceivedRequest received{*message, record};
     // The GETATTR that ends an `open` must not fail once the file exists.
     const NodeId node = record->header.nodeid;
     if (link_.is_crash_loop && !may_change_file_lock(record->header) &&
         (!connection_.is_end_of_open(record->header) ||
          adapter_->pending_creates.contains_node(node))) {
-      // It has had no effect. Postfix retries after EAGAIN.
+      // It has had no effect, or gets a short count. Postfix retries after EAGAIN.
       Request(adapter_->requests, received).reply_with_error(EAGAIN);
     } else {
       dispatch_request(received);

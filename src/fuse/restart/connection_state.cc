@@ -100,13 +100,14 @@ std::optional<size_t> find_entry_name_offset(uint32_t opcode) {
   }
 }
 
-ConnectionState::ConnectionState(SharedMemory& memory, int listing_file)
+ConnectionState::ConnectionState(SharedMemory& memory, const OverflowDescriptors& listing_files,
+                                 const OverflowDescriptors& message_files)
     : fields_(memory.map_array<Fields>(1)),
       nodes_(memory, kMaxNodeRecordCount),
       handles_(memory, kMaxHandleRecordCount),
       requests_(memory, kMaxRequestRecordCount),
-      messages_(std::make_shared<MessageStore>(memory)),
-      listings_(memory, listing_file),
+      messages_(std::make_shared<MessageStore>(memory, message_files)),
+      listings_(memory, listing_files),
       calls_(memory),
       dentry_log_(memory) {}
 
@@ -140,9 +141,7 @@ void ConnectionState::recover_state(int device) {
   nodes_.build_index();
   handles_.build_index();
   requests_.build_free_list([this](const RequestRecord& request) {
-    if (request.message_offset != MessageStore::kNotStored) {
-      messages_->reserve_range(request.message_offset, request.header.len);
-    }
+    messages_->reserve_copy(request.message_copy, request.header.len);
   });
   listings_.recover_state();
   recover_last_reply(device);
@@ -279,7 +278,7 @@ RequestRecord* ConnectionState::add_request(ByteSpan request) {
     ByteReader reader(request);
     record.header = *reader.read_struct<fuse_in_header>();
     if (!copy_prefix(reader.get_remaining(), record.body_prefix).empty()) {
-      record.message_offset = messages_->store_message(request);
+      record.message_copy = messages_->store_message(request, requests_.get_slot_index(record));
     }
   });
 }
@@ -323,6 +322,13 @@ bool ConnectionState::write_reply(int device, uint64_t request_id, RequestRecord
 
 void ConnectionState::record_reply(RequestRecord& request, ByteSpan reply_body) {
   const fuse_in_header& header = request.header;
+  if (header.opcode == FUSE_READDIR) {
+    const uint64_t handle = ByteReader(request.body_prefix).read_struct<fuse_read_in>()->fh;
+    if (HandleRecord* const directory = handles_.find_record({header.nodeid, handle})) {
+      directory->has_returned_entries = true;
+    }
+    return;
+  }
   const std::optional<size_t> name_offset = find_entry_name_offset(header.opcode);
   const bool has_handle = has_reply_handle(header.opcode);
   ByteReader reader(reply_body);
@@ -386,9 +392,7 @@ void ConnectionState::erase_request(RequestRecord& request) {
   if (is_end_of_open(request.header)) {
     nodes_.find_record(request.header.nodeid)->opening_thread_id = 0;
   }
-  if (request.message_offset != MessageStore::kNotStored) {
-    messages_->free_range(request.message_offset, request.header.len);
-  }
+  messages_->free_copy(request.message_copy, request.header.len);
   requests_.remove_record(request);
 }
 
@@ -450,9 +454,13 @@ ByteSpan ConnectionState::get_message(const RequestRecord& request) const {
   if (byte_count <= sizeof(request.header) + sizeof(request.body_prefix)) {
     return {reinterpret_cast<const uint8_t*>(&request), byte_count};
   }
-  return request.message_offset != MessageStore::kNotStored
-             ? messages_->get_message(request.message_offset, byte_count)
-             : ByteSpan();
+  return messages_->get_message(request.message_copy, byte_count);
+}
+
+Result<Bytes> ConnectionState::read_message(const RequestRecord& request) const {
+  const ByteSpan message = get_message(request);
+  return message.empty() ? messages_->read_message(request.message_copy, request.header.len)
+                         : Bytes(message.begin(), message.end());
 }
 
 std::vector<NodeId> ConnectionState::list_nodes_with_pages() const {

@@ -47,6 +47,9 @@ struct HandleRecord {
   NodeId node = 0;
   uint64_t handle = 0;
   int open_flags = 0;
+  // These two are of a directory. A stream that has returned no entry needs no earlier pass.
+  bool has_returned_entries = false;
+  std::optional<uint32_t> watch_owner_uid;  // Set once a watch has been admitted.
 
   std::pair<NodeId, uint64_t> get_key() const { return {node, handle}; }
 };
@@ -60,8 +63,7 @@ struct RequestRecord {
   fuse_in_header header{};
   // Longer than the body of any RENAME. Undefined after the end of the body.
   std::array<uint8_t, 600> body_prefix;
-  // Of the whole message in the MessageStore, if the body is longer than that.
-  uint32_t message_offset = MessageStore::kNotStored;
+  MessageStore::Copy message_copy;  // Of the whole message, if the body is longer than that.
   // Set in a further record for one of a request's concurrent changes. That has no body.
   std::optional<uint32_t> part_index;
   // These two exclude `change` while its journal_id is not 0.
@@ -87,8 +89,8 @@ std::optional<size_t> find_entry_name_offset(uint32_t opcode);
 
 class ConnectionState {
  public:
-  // See ListingFile for `listing_file`.
-  ConnectionState(SharedMemory& memory, int listing_file);
+  ConnectionState(SharedMemory& memory, const OverflowDescriptors& listing_files,
+                  const OverflowDescriptors& message_files);
   // Shares the capacity of its tables with `sibling`.
   ConnectionState(SharedMemory& memory, const ConnectionState* sibling);
 
@@ -127,8 +129,10 @@ class ConnectionState {
 
   // Is empty until INIT has been read.
   Bytes copy_init_request() const;
-  // Is empty if the request's data did not fit. Is valid until erase_request.
+  // Is empty unless the message is in the shared memory. Is valid until erase_request.
   ByteSpan get_message(const RequestRecord& request) const;
+  // Also finds a message that is in a file. Fails with EIO if nothing had room for it.
+  Result<Bytes> read_message(const RequestRecord& request) const;
   // In the order of their IDs. After recover_state, only an answered exclusive CREATE whose `open`
   // has not ended has a reply_node.
   std::vector<RequestRecord*> list_requests() const;

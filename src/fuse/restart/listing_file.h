@@ -1,10 +1,9 @@
 #pragma once
 
-// The passes that do not fit into ListingTable's memory, in an unlinked temporary file that the
-// supervisor keeps open. Each batch of entries has a fixed range of that sparse file.
+// The passes that do not fit into ListingTable's memory, in an OverflowFile. Each batch of
+// entries has a fixed range of it.
 
-#include "base/bytes.h"
-#include "base/file_descriptor.h"
+#include "fuse/restart/overflow_file.h"
 #include "fuse/restart/pass_records.h"
 #include "runtime/task.h"
 
@@ -20,12 +19,12 @@ class ListingFile {
     uint64_t index = 0;
     uint64_t last_cookie = 0;
     size_t byte_count = 0;
+    OverflowFile::Location location = OverflowFile::Location::kNone;
 
     std::pair<uint64_t, uint64_t> get_key() const { return {handle, index}; }
   };
 
-  // `descriptor` stays open until the process exits. If it is negative, each write fails.
-  ListingFile(SharedMemory& memory, int descriptor);
+  ListingFile(SharedMemory& memory, const OverflowDescriptors& descriptors);
   // Shares its file and its capacity with `sibling`.
   explicit ListingFile(const ListingFile* sibling)
       : batches_(sibling->batches_.create_sibling()), file_(sibling->file_) {}
@@ -43,17 +42,12 @@ class ListingFile {
   void erase_pass(uint64_t handle);
 
  private:
-  struct File {
-    int descriptor = -1;
-    std::atomic<bool> is_truncating = false;
-  };
-
   off_t get_offset(const Batch& batch) const {
     return static_cast<off_t>(batches_.get_slot_index(batch) * kMaxBatchBytes);
   }
 
   SharedTable<Batch> batches_;
-  std::shared_ptr<File> file_ = std::make_shared<File>();
+  std::shared_ptr<OverflowFile> file_;
 };
 
 }  // namespace tandemfs

@@ -137,8 +137,8 @@ class ListingTable::RecordedListing final : public DirectoryListing {
   std::vector<const ListingFile::Batch*> inherited_batches_;
 };
 
-ListingTable::ListingTable(SharedMemory& memory, int listing_file)
-    : chunks_(memory, kMaxTableBytes / sizeof(Chunk)), file_(memory, listing_file) {}
+ListingTable::ListingTable(SharedMemory& memory, const OverflowDescriptors& listing_files)
+    : chunks_(memory, kMaxTableBytes / sizeof(Chunk)), file_(memory, listing_files) {}
 
 void ListingTable::recover_state() {
   recover_passes(chunks_);

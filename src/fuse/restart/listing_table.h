@@ -10,7 +10,7 @@ namespace tandemfs {
 
 class ListingTable {
  public:
-  ListingTable(SharedMemory& memory, int listing_file);
+  ListingTable(SharedMemory& memory, const OverflowDescriptors& listing_files);
   // Shares its capacity with `sibling`.
   explicit ListingTable(const ListingTable* sibling)
       : chunks_(sibling->chunks_.create_sibling()), file_(&sibling->file_) {}

@@ -123,7 +123,8 @@ Error execute_program(const std::filesystem::path& program, const Handover& hand
   return error;
 }
 
-Status run_trial(const std::filesystem::path& program_path, const ConfigurationCopy& configuration, const SupervisorFiles& files) {
+Status run_trial(const std::filesystem::path& program_path, const ConfigurationCopy& configuration,
+                 const SupervisorFiles& files) {
   const pid_t process_id = fork();
   if (process_id < 0) {
     return make_system_error(errno, "cannot fork");
@@ -132,8 +133,11 @@ Status run_trial(const std::filesystem::path& program_path, const ConfigurationC
     // It must not change the service's stored files.
     unsetenv("NOTIFY_SOCKET");
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    spdlog::error("{}",
-                  execute_program(program_path, {.program_path = program_path, .previous_configuration = configuration}, files).to_string());
+    spdlog::error(
+        "{}", execute_program(
+                  program_path,
+                  {.program_path = program_path, .previous_configuration = configuration}, files)
+                  .to_string());
     std::_Exit(EXIT_FAILURE);
   }
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));

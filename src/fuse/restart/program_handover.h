@@ -46,6 +46,7 @@ Error execute_program(const std::filesystem::path& program, const Handover& hand
 inline constexpr int kSuccessfulTrialExitCode = 77;
 
 // Runs the program at `program_path` as a trial, and kills it after a timeout.
-Status run_trial(const std::filesystem::path& program_path, const ConfigurationCopy& configuration, const SupervisorFiles& files);
+Status run_trial(const std::filesystem::path& program_path, const ConfigurationCopy& configuration,
+                 const SupervisorFiles& files);
 
 }  // namespace tandemfs

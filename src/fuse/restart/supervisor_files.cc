@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <systemd/sd-daemon.h>
 
 #include <algorithm>
@@ -16,6 +17,9 @@ namespace {
 // This file is stored last and removed first, so a store that has it is complete.
 constexpr const char* kStateName = "state";
 constexpr const char* kListingsName = "listings";
+constexpr const char* kMemoryListingsName = "listings-in-memory";
+constexpr const char* kMessagesName = "messages";
+constexpr const char* kMemoryMessagesName = "messages-in-memory";
 constexpr const char* kParentSocketName = "supervision-parent";
 constexpr const char* kChildSocketName = "supervision-child";
 
@@ -47,10 +51,15 @@ FileDescriptor create_temporary_file() {
   return file;
 }
 
+OverflowDescriptors create_overflow_files(const char* memory_name) {
+  return {create_temporary_file(), FileDescriptor(memfd_create(memory_name, MFD_CLOEXEC))};
+}
+
 Result<SupervisorFiles> create_files() {
   FileDescriptor state = TRY(SharedMemory::create_file());
   SocketPair supervision = TRY(create_socket_pair());
-  return SupervisorFiles{std::move(state), create_temporary_file(), std::move(supervision)};
+  return SupervisorFiles{std::move(state), create_overflow_files(kMemoryListingsName),
+                         create_overflow_files(kMemoryMessagesName), std::move(supervision)};
 }
 
 }  // namespace
@@ -85,7 +94,8 @@ Result<SupervisorFiles> adopt_or_create_files(NamedFiles stored) {
   }
   SupervisorFiles files{
       std::move(stored[kStateName]),
-      std::move(stored[kListingsName]),
+      {std::move(stored[kListingsName]), std::move(stored[kMemoryListingsName])},
+      {std::move(stored[kMessagesName]), std::move(stored[kMemoryMessagesName])},
       {std::move(stored[kParentSocketName]), std::move(stored[kChildSocketName])}};
   while (auto entry = stored.extract(get_device_name(files.devices.size()))) {
     files.devices.push_back(std::move(entry.mapped()));
@@ -95,12 +105,17 @@ Result<SupervisorFiles> adopt_or_create_files(NamedFiles stored) {
 
 std::vector<std::pair<std::string, int>> list_named_files(const SupervisorFiles& files) {
   std::vector<std::pair<std::string, int>> named_files;
-  named_files.reserve(files.devices.size() + 4);
+  named_files.reserve(files.devices.size() + 7);
   for (size_t index = 0; index < files.devices.size(); ++index) {
     named_files.emplace_back(get_device_name(index), files.devices[index].get());
   }
-  if (files.listings) {
-    named_files.emplace_back(kListingsName, files.listings.get());
+  for (const auto& [name, file] : {std::pair(kListingsName, &files.listings.disk),
+                                   std::pair(kMemoryListingsName, &files.listings.memory),
+                                   std::pair(kMessagesName, &files.messages.disk),
+                                   std::pair(kMemoryMessagesName, &files.messages.memory)}) {
+    if (*file) {
+      named_files.emplace_back(name, file->get());
+    }
   }
   named_files.emplace_back(kParentSocketName, files.supervision.parent.get());
   named_files.emplace_back(kChildSocketName, files.supervision.child.get());
@@ -115,8 +130,8 @@ void store_files(const SupervisorFiles& files) {
 }
 
 void remove_stored_files(size_t device_count) {
-  for (const std::string& name :
-       std::array<std::string, 4>{kStateName, kParentSocketName, kChildSocketName, kListingsName}) {
+  for (const char* const name : {kStateName, kParentSocketName, kChildSocketName, kListingsName,
+                                 kMemoryListingsName, kMessagesName, kMemoryMessagesName}) {
     remove_stored_file(name);
   }
   for (size_t index = 0; index < device_count; ++index) {

@@ -10,13 +10,15 @@
 #include <vector>
 
 #include "fuse/process/socket_pair.h"
+#include "fuse/restart/overflow_file.h"
 
 namespace tandemfs {
 
 struct SupervisorFiles {
-  FileDescriptor state;     // See SharedMemory.
-  FileDescriptor listings;  // See ListingFile. Empty if it could not be created.
-  SocketPair supervision;   // See SupervisorLink::supervision_socket.
+  FileDescriptor state;          // See SharedMemory.
+  OverflowDescriptors listings;  // See ListingFile.
+  OverflowDescriptors messages;  // See MessageStore.
+  SocketPair supervision;        // See SupervisorLink::supervision_socket.
   std::vector<FileDescriptor> devices;
 };
 

@@ -21,7 +21,7 @@ SupervisorLink::SupervisorLink(size_t mount_count, SupervisorFiles& files)
       memory_(files.state.get()),
       node_processes_(memory_, kMaxNodeProcessCount),
       surviving_holders_(memory_, kMaxSurvivingHolderCount) {
-  connections.emplace_back(memory_, files.listings.get());
+  connections.emplace_back(memory_, files.listings, files.messages);
   while (connections.size() < mount_count) {
     connections.emplace_back(memory_, &connections.front());
   }

@@ -47,8 +47,9 @@ class ConnectionStateTest : public testing::Test {
   }
 
   FileDescriptor file_ = create_state_file();
+  OverflowDescriptors no_files_;
   SharedMemory memory_{file_.get()};
-  ConnectionState state_{memory_, /*listing_file=*/-1};
+  ConnectionState state_{memory_, no_files_, no_files_};
   SocketPair sockets_ = create_socket_pair().value();
   FileDescriptor sink_{open("/dev/null", O_WRONLY | O_CLOEXEC)};
   uint64_t last_request_id_ = 0;
@@ -106,7 +107,7 @@ TEST_F(ConnectionStateTest, NewMessageDoesNotOverwriteThatOfAMountWhichIsNotYetR
   receive_request(second_mount, FUSE_WRITE, old_body);
 
   SharedMemory next_memory(file_.get());
-  ConnectionState next_first_mount(next_memory, /*listing_file=*/-1);
+  ConnectionState next_first_mount(next_memory, no_files_, no_files_);
   ConnectionState next_second_mount(next_memory, &next_first_mount);
   next_first_mount.recover_state(sink_.get());
   receive_request(next_first_mount, FUSE_WRITE, Bytes(10'000, 'b'));
