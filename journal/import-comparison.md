@@ -25,7 +25,17 @@ A table in memory needs none of those, and `--verify`, which may write nothing, 
 Two source files must never adopt one copy. They could only if their size and modification time were equal, so a hash of those chooses the share of a linked file, and one process sees all candidates.
 The price is that each share reads the status of every source file. A hash of the inode number from the listing would avoid that, but lets two shares adopt one copy.
 
-Runs that overlap have separate tables, and can give the names of one file separate copies. The next run links them.
+Runs that overlap have separate tables, and can give the names of one file separate copies. So a run ends by checking that each copy which it has changed still has as many names as it has found.
+The last run to change a file therefore fails if that file is split, unless obsolete names make up the count. The next run links them.
 
 ## Cost
 
+`bench/import` with 20,000 messages of 15 kB on average in 100 Maildirs, on 20 cores of a machine with a load of 90 to 190. The two builds alternated, and the source was in the page cache.
+
+| Run | 502501e2 | Now |
+| --- | --- | --- |
+| First | 2.3, 2.3, 2.4 s | 2.3, 2.3, 2.3 s |
+| Repeated | 2.0, 1.6, 1.9 s | 5.2, 5.1, 5.6 s |
+| `--verify` | 5.6, 5.6, 5.8 s | 5.2, 5.3, 5.1 s |
+
+With larger files, the cost of a repeated or resumed run grows with their bytes. Shares on several machines were not measured.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/checksum.h"
 #include "import/comparison.h"
 
@@ -42,10 +44,31 @@ Result<bool> LinkTable::import_name(const Entry& source, const TargetDirectory& 
     TRY(create_copy(shard, source, directory, path));
     return true;
   }
-  const Copy& copy = found->second;  // It never changes or moves.
+  Copy& copy = found->second;  // It never moves, and keeps its ID and path.
   lock.unlock();
-  TRY(directory.link_entry(TRY(open_copy(source, copy)), path.filename()));
+  const Entry entry = TRY(open_copy(copy));
+  TRY(require_own_copy(has_equal_status(source.get_status(), entry.get_status())));
+  TRY(directory.link_entry(entry, path.filename()));
+  lock.lock();
+  ++copy.name_count;
+  copy.is_changed = true;
   return true;
+}
+
+void LinkTable::check_changed_copies(uint32_t thread_count, Progress& progress) const {
+  const auto check_shards = [&](size_t first_index) {
+    for (size_t index = first_index; index < shards_.size(); index += thread_count) {
+      for (const auto& [key, copy] : shards_.at(index).copies) {
+        if (copy.is_changed) {
+          progress.report_status(copy.path, check_name_count(copy));
+        }
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() < thread_count) {
+    threads.emplace_back(check_shards, threads.size());
+  }
 }
 
 LinkTable::FileId LinkTable::get_file_id(const Entry& entry) {
@@ -71,8 +94,10 @@ Status LinkTable::compare_name(Shard& shard, const Entry& source, const TargetDi
                                const fs::path& path) {
   const Entry copy = TRY(directory.open_entry(path.filename()));
   if (const auto found = shard.copies.find(make_key(source)); found != shard.copies.end()) {
-    return require_equal(get_file_id(copy) == found->second.id,
-                         fmt::format("another inode than its link {:?}", found->second.path));
+    TRY(require_equal(get_file_id(copy) == found->second.id,
+                      fmt::format("another inode than its link {:?}", found->second.path)));
+    ++found->second.name_count;
+    return {};
   }
   TRY(compare_entries(source, copy));
   TRY(require_equal(claim_copy(copy), kForeignLinkProperty));
@@ -88,18 +113,22 @@ Status LinkTable::create_copy(Shard& shard, const Entry& source, const TargetDir
   const Entry copy = TRY(directory.open_entry(name));
   TRY(require_own_copy(has_equal_status(source.get_status(), copy.get_status())));
   claim_copy(copy);  // An earlier claim of this number was of a freed inode.
-  shard.copies[make_key(source)] = {get_file_id(copy), path};
+  shard.copies[make_key(source)] = {.id = get_file_id(copy), .path = path, .is_changed = true};
   return {};
 }
 
-Result<Entry> LinkTable::open_copy(const Entry& source, const Copy& copy) const {
+Result<Entry> LinkTable::open_copy(const Copy& copy) const {
   Entry entry = TRY(destination_.reopen(O_PATH));
   for (const fs::path& component : fs::path(copy.path)) {
     entry = TRY(Entry::open(entry.get_descriptor(), component, O_PATH));
   }
-  TRY(require_own_copy(get_file_id(entry) == copy.id &&
-                       has_equal_status(source.get_status(), entry.get_status())));
+  TRY(require_own_copy(get_file_id(entry) == copy.id));
   return entry;
+}
+
+Status LinkTable::check_name_count(const Copy& copy) const {
+  const Entry entry = TRY(open_copy(copy));
+  return require_own_copy(entry.get_status().st_nlink >= copy.name_count);
 }
 
 }  // namespace tandemfs::tree_import

@@ -11,6 +11,7 @@
 #include <map>
 #include <mutex>
 
+#include "import/progress.h"
 #include "import/target_directory.h"
 
 namespace tandemfs::tree_import {
@@ -30,6 +31,11 @@ class LinkTable {
   Result<bool> import_name(const Entry& source, const TargetDirectory& directory,
                            const std::filesystem::path& path);
 
+  // Follows all other calls. Reports each copy that this run has changed, and that has since lost a
+  // name. Overlapping runs can each link some names to a copy of their own, and the last finds
+  // that.
+  void check_changed_copies(uint32_t thread_count, Progress& progress) const;
+
  private:
   using FileId = std::pair<dev_t, ino_t>;
   // The change time distinguishes a file that was modified, or whose number was reused, in the run.
@@ -37,6 +43,8 @@ class LinkTable {
   struct Copy {
     FileId id;
     std::string path;  // Its first name.
+    uint32_t name_count = 1;
+    bool is_changed = false;
   };
   // A thread holds the mutex of a file's shard while it compares or copies that file.
   struct Shard {
@@ -55,7 +63,9 @@ class LinkTable {
                       const std::filesystem::path& path);
   Status create_copy(Shard& shard, const Entry& source, const TargetDirectory& directory,
                      const std::filesystem::path& path);
-  Result<Entry> open_copy(const Entry& source, const Copy& copy) const;
+
+  Result<Entry> open_copy(const Copy& copy) const;
+  Status check_name_count(const Copy& copy) const;
 
   const Entry& destination_;
   std::array<Shard, 1024> shards_;

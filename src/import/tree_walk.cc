@@ -48,6 +48,8 @@ class TreeWalk {
     while (threads.size() < options_.thread_count) {
       threads.emplace_back(&TreeWalk::run_worker, this);
     }
+    threads.clear();
+    links_.check_changed_copies(options_.thread_count, progress_);
     return {};
   }
 

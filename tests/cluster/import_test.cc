@@ -182,15 +182,17 @@ class ImportTest : public ClusterTest {
     return exit_code;
   }
 
-  // Starts an import of the one file "mailbox". Stops it once a temporary file has at least
-  // `min_size` and fewer than `max_size` bytes, or the copy is complete.
-  std::unique_ptr<Subprocess> start_paused_import(size_t node, uint64_t min_size,
-                                                  uint64_t max_size) const {
+  // Starts an import of the large file "mailbox" in `directory`. Stops it once a temporary file has
+  // at least `min_size` and fewer than `max_size` bytes, or the copy is complete.
+  std::unique_ptr<Subprocess> start_paused_import(size_t node, uint64_t min_size, uint64_t max_size,
+                                                  const Path& directory = ".") const {
     auto import = std::make_unique<Subprocess>(make_import_command({}, node));
     EXPECT_TRUE(wait_until([&] {
       std::error_code error;
-      const uint64_t size = fs::file_size(find_temporary_file(copy).value_or(""), error);
-      return (!error && size >= min_size && size < max_size) || fs::exists(copy / "mailbox");
+      const uint64_t size =
+          fs::file_size(find_temporary_file(copy / directory).value_or(""), error);
+      return (!error && size >= min_size && size < max_size) ||
+             fs::exists(copy / directory / "mailbox");
     }));
     import->send_signal(SIGSTOP);
     return import;
@@ -286,6 +288,30 @@ TEST_F(ImportTest, OverlappingRunsNameOnlyAWholeFile) {
     EXPECT_TRUE(read_file(copy / "mailbox") == content);
     return has_overlapped;
   }));
+}
+
+// The test replaces a name as an overlapping run can, with a copy of its own.
+TEST_F(ImportTest, RunFailsIfAnotherHasSeparatedItsLinks) {
+  create_links(source, {{"links/1", "links/2"}, {"large/mailbox"}});
+  write_file(source / "large/mailbox", generate_data(48 * kMebibyte, 1));
+  for (const Path name : {"links/1", "links/2"}) {
+    EXPECT_TRUE(wait_until([&] {
+      fs::remove_all(copy);
+      const std::unique_ptr<Subprocess> import =
+          start_paused_import(0, 16 * kMebibyte, UINT64_MAX, "large");
+      const bool is_linked_during_run = fs::exists(copy / "links/1") &&
+                                        fs::exists(copy / "links/2") &&
+                                        find_temporary_file(copy / "large");
+      if (is_linked_during_run) {
+        create_links(copy, {{name}});
+        import->send_signal(SIGCONT);
+        EXPECT_EQ(import->wait_for_exit().exit_code, 1);
+      }
+      return is_linked_during_run;
+    }));
+    run_import();
+    EXPECT_EQ(describe_tree(copy), describe_tree(source));
+  }
 }
 
 TEST_F(ImportTest, NextRunRemovesOnlyTemporaryFilesOfImports) {
