@@ -1,4 +1,5 @@
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "cluster/local_cluster.h"
@@ -80,6 +81,17 @@ TEST_F(WatchTest, RemovalOfTheDirectoryEndsTheWatch) {
       EXPECT_EQ(get_errno(tandemfs_read_event(watch.get(), &event, 0)), ENOENT);
     }
   }
+}
+
+TEST_F(WatchTest, PendingRescanIsReadWhileTheNodeStalls) {
+  const Watch watch = open_watch(local);
+  const Watch witness = open_watch(local);
+  EXPECT_EQ(read_event(witness), "!");
+  pause_process("block");
+  std::this_thread::sleep_for(3s);  // The lease ends.
+  std::future<void> reader = std::async(std::launch::async, [&] { read_event(watch, 0); });
+  EXPECT_EQ(reader.wait_for(20s), std::future_status::ready);
+  signal_process("block", SIGCONT);
 }
 
 TEST_F(WatchTest, CopyOfABusyDirectoryStaysRightThroughFaults) {

@@ -10,11 +10,10 @@ DirectoryWatch::DirectoryWatch(SessionProvider& sessions, InodeId directory) {
 }
 
 Task<> DirectoryWatch::run_in_each_session(SessionProvider& sessions, InodeId directory) {
-  std::ignore = co_await sessions.run_in_session([&](CoherenceContext& session) -> Task<Status> {
-    co_await session.name_event_subscriber.run_watch(directory, queue_);
-    co_return {};
+  const Status status = co_await sessions.run_in_session([&](CoherenceContext& session) {
+    return session.name_event_subscriber.run_watch(directory, queue_);
   });
-  has_failed_ = true;
+  error_ = status.error().code == ENOENT ? ENOENT : EIO;
   queue_.add_rescan();  // Wakes the reader.
 }
 

@@ -16,14 +16,16 @@ class DirectoryWatch {
   DirectoryWatch(SessionProvider& sessions, InodeId directory);
 
   NameEventQueue& get_queue() { return queue_; }
-  // Whether the node has been refused for good, so that no event will follow.
-  bool has_failed() const { return has_failed_; }
+  // Whether no event will follow.
+  bool has_failed() const { return error_ != 0; }
+  // ENOENT if the directory has been removed, and otherwise EIO.
+  int get_error() const { return error_; }
 
  private:
   Task<> run_in_each_session(SessionProvider& sessions, InodeId directory);
 
   NameEventQueue queue_;
-  bool has_failed_ = false;
+  int error_ = 0;
   TaskScope scope_;
 };
 

@@ -35,10 +35,6 @@ class NameEventQueue : boost::noncopyable {
     return event_added_.wait_for_condition([this] { return !events_.empty(); }, deadline);
   }
   bool empty() const { return events_.empty(); }
-  // No other event precedes a kRescan.
-  bool starts_with_rescan() const {
-    return !empty() && events_.front().kind == NameEvent::Kind::kRescan;
-  }
   NameEvent take_event();
 
  private:

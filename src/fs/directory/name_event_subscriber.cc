@@ -6,6 +6,8 @@
 #include "base/checksum.h"
 #include "base/counter.h"
 #include "base/planted_bug.h"
+#include "fs/inode/inode_loader.h"
+#include "fs/transaction/executor.h"
 
 namespace tandemfs {
 namespace {
@@ -13,9 +15,22 @@ namespace {
 Counter announcement_count("fs.watch_announcements");
 Counter late_event_count("fs.overtaken_watch_events");
 
+Task<Status> require_linked_directory(TransactionContext& session, InodeId id) {
+  const Result<Inode> directory = co_await run_transaction(session, [id](Transaction& transaction) {
+    return load_inode(transaction, id, LockMode::kShared);
+  });
+  if (directory ? directory->link_count == 0 : directory.error().code == ESTALE) {
+    // The removal may be this node's own.
+    co_await session.journal->wait_until_durable(session.journal->get_appended_sequence());
+    co_return make_error(ENOENT);
+  }
+  CO_TRY(directory);
+  co_return {};
+}
+
 }  // namespace
 
-Task<> NameEventSubscriber::run_watch(InodeId directory, NameEventQueue& queue) {
+Task<Status> NameEventSubscriber::run_watch(InodeId directory, NameEventQueue& queue) {
   LockClient& locks = *session_.locks;
   const LockGuard greeting_guard = co_await locks.acquire(kAllWatchersResource, LockMode::kShared);
   const LockGuard batch_guard =
@@ -38,6 +53,8 @@ Task<> NameEventSubscriber::run_watch(InodeId directory, NameEventQueue& queue) 
     announcement_count.add();
     co_await locks.broadcast_message(kAllWritersResource, get_struct_bytes(announcement));
     co_await publisher_.handle_announcement(directory);
+    // A later removal is reported as a loss.
+    CO_TRY(co_await require_linked_directory(session_, directory));
     queue.add_rescan();
   }
 }

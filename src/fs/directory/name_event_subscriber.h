@@ -14,8 +14,8 @@ class NameEventSubscriber {
   NameEventSubscriber(TransactionContext& session, NameEventPublisher& publisher)
       : session_(session), publisher_(publisher) {}
 
-  // Fills `queue` until it is cancelled.
-  Task<> run_watch(InodeId directory, NameEventQueue& queue);
+  // Fills `queue` until it is cancelled or fails. ENOENT means that `directory` has been removed.
+  Task<Status> run_watch(InodeId directory, NameEventQueue& queue);
   // Implements LockOwner::handle_broadcast_message.
   Task<bool> handle_message(ResourceId resource, Bytes message);
   // Returns whether the batch's directory is watched.

@@ -43,15 +43,6 @@ Bytes take_events(NameEventQueue& queue) {
   return reply;
 }
 
-Task<Status> require_linked_directory(FileSystem& file_system, InodeId id) {
-  const Result<Attributes> directory = co_await file_system.get_inode_fields(id);
-  if (directory ? directory->link_count == 0 : directory.error().code == ESTALE) {
-    co_return make_error(ENOENT);
-  }
-  CO_TRY(directory);
-  co_return {};
-}
-
 }  // namespace
 
 WatchHandler::WatchHandler(MountContext& context) : context_(context) {
@@ -107,23 +98,8 @@ Task<Status> WatchHandler::read_events(Request& request) {
     }
     CO_TRY(*result);
   }
-  if (watch.has_failed()) {
-    co_return make_error(EIO);
-  }
-  // The removal of the directory causes a rescan. The check follows take_events, so that it covers
-  // each cause of the rescan that it has taken.
-  NameEventQueue& queue = watch.get_queue();
-  const bool has_rescan = queue.starts_with_rescan();
-  const Bytes reply = take_events(queue);
-  if (has_rescan) {
-    const Status status =
-        co_await require_linked_directory(context_.file_system, context_.get_inode(request));
-    if (!status) {
-      queue.add_rescan();
-      co_return status;
-    }
-  }
-  co_return request.reply(reply);
+  co_return watch.has_failed() ? make_error(watch.get_error())
+                               : request.reply(take_events(watch.get_queue()));
 }
 
 void WatchHandler::end_watch(uint64_t handle) {
