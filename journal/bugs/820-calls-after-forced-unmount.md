@@ -1,6 +1,6 @@
 # 820: calls took effect after `umount --force` had ended them
 
-**Fixed, except for one race. Found by** an independent tester.
+**Fixed. Found by** an independent tester.
 
 An aborted rename ran after its node had rejoined, and replaced a newer file. An aborted put stored the bytes that its caller had written to the buffer afterwards. An aborted get wrote to its buffer.
 
@@ -11,8 +11,7 @@ A put's commit follows its last read of the caller's memory, so the same check c
 
 **Rejected.** Cancelling the handlers when the device reports its end. A resumed node may process a grant first, and an operation must not be cancelled in a live session.
 
-**What remains.** A copy into a get's buffer that has started before the abort continues, for at most 2 MiB. So does one into a direct read's buffer before Linux 6.12. Only data in the reply would
-exclude that. No test can hold a copy at that point without a page fault that the caller itself delays.
+**What remains** is [bug 822](822-copy-after-forced-unmount.md).
 
 **Cost.** One `poll` for each run of a change's body.
 

@@ -1,6 +1,11 @@
 // The calls in progress when a node stops, or when its connection is aborted.
 
+#include <linux/userfaultfd.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 
 #include <latch>
 
@@ -11,6 +16,26 @@ namespace tandemfs {
 namespace {
 
 using testing::HasSubstr;
+
+// Discards the first whole page of `buffer`. An access to it waits until the result is closed.
+FileDescriptor block_page_fault(std::string& buffer) {
+  const auto page_bytes = static_cast<size_t>(getpagesize());
+  char* const page =
+      buffer.data() + page_bytes - std::bit_cast<uintptr_t>(buffer.data()) % page_bytes;
+  FileDescriptor faults(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK)));
+  uffdio_api api{.api = UFFD_API};
+  uffdio_register region{.range = {std::bit_cast<uintptr_t>(page), page_bytes},
+                         .mode = UFFDIO_REGISTER_MODE_MISSING};
+  EXPECT_EQ(ioctl(faults.get(), UFFDIO_API, &api), 0);
+  EXPECT_EQ(ioctl(faults.get(), UFFDIO_REGISTER, &region), 0);
+  EXPECT_EQ(madvise(page, page_bytes, MADV_DONTNEED), 0);
+  return faults;
+}
+
+bool wait_for_page_fault(const FileDescriptor& faults) {
+  pollfd fault{.fd = faults.get(), .events = POLLIN};
+  return poll(&fault, 1, 60'000) == 1 && fault.revents == POLLIN;
+}
 
 class NodeStopTest : public FaultFixture {
  protected:
@@ -107,6 +132,32 @@ TEST_F(NodeStopTest, StopFinishesALongPut) {
   EXPECT_EQ(wait_for_result(call, 60s), 0);
   EXPECT_EQ(node.wait_for_exit(60s).exit_code, 0);
   EXPECT_TRUE(read_file(get_mount(0) / "file") == content);
+}
+
+TEST_F(NodeStopTest, StopEndsAPutWhosePageFaultLasts) {
+  Subprocess& node = start_cluster_with_child_node();
+  const auto buffer = std::make_shared<std::string>(2 * kMebibyte, 'n');
+  const FileDescriptor faults = block_page_fault(*buffer);
+  const BackgroundCall call = start_operation(TANDEMFS_PUT, buffer);
+  ASSERT_TRUE(wait_for_page_fault(faults));
+  signal_process("node-1", SIGTERM);
+  EXPECT_EQ(node.wait_for_exit(60s).exit_code, 0);
+  EXPECT_THAT(wait_for_result(call), testing::AnyOf(ENOTCONN, ECONNABORTED));
+  EXPECT_THAT(list_names(get_mount(0)), testing::IsEmpty());
+}
+
+TEST_F(NodeStopTest, AbortEndsACopyThatHasStarted) {
+  Subprocess& node = start_cluster_with_child_node();
+  write_file(get_mount(0) / "file", std::string(2 * kMebibyte, 'f'));
+  const auto buffer = std::make_shared<std::string>(2 * kMebibyte, 'b');
+  FileDescriptor faults = block_page_fault(*buffer);
+  const BackgroundCall call = start_operation(TANDEMFS_GET, buffer);
+  ASSERT_TRUE(wait_for_page_fault(faults));
+  abort_connection();
+  ASSERT_EQ(wait_for_result(call), ECONNABORTED);
+  faults = FileDescriptor();
+  ASSERT_EQ(node.wait_for_exit(60s).exit_code, 1);
+  EXPECT_INTERMITTENT_BUG(822, (*buffer)[kMebibyte / 2] == 'b');
 }
 
 TEST_F(NodeStopTest, AbortedPutHasNoLaterEffect) {

@@ -16,6 +16,7 @@ namespace {
 
 // Of a file that takes several transfers.
 constexpr uint64_t kPartBytes = kMebibyte;
+constexpr Duration kStoppingTransferTimeout = std::chrono::seconds(5);
 
 Counter operation_count("fuse.batch_operations");
 Counter declined_operation_count("fuse.declined_batch_operations");
@@ -24,6 +25,14 @@ Counter interrupted_batch_count("fuse.batches_found_committed_after_restart");
 Status decline_operation() {
   declined_operation_count.add();
   return make_error(BatchResult::kNeedsSystemCalls);
+}
+
+// The caller decides how long a page fault lasts, and must not keep the node from leaving.
+Task<> close_after_stop(MountContext& context, TaskScope& transfer_scope) {
+  const auto wait_indefinitely = []() -> Task<> { co_await sleep_until(Instant::max()); };
+  co_await context.unbounded_waits.run(wait_indefinitely());
+  co_await sleep_for(kStoppingTransferTimeout);
+  transfer_scope.close();
 }
 
 Bytes encode_reply(const auto& results) {
@@ -281,7 +290,12 @@ class Batch : boost::noncopyable {
     if (has_connection_ended(request_.get_device())) {
       co_return transfers;
     }
-    co_return co_await memory_->run_transfers(std::move(transfers));
+    std::vector<MemoryTransfer> failed_transfers(transfers.size());
+    TaskScope transfer_scope;
+    TaskScope timer_scope;
+    timer_scope.spawn(close_after_stop(context_, transfer_scope));
+    auto result = co_await transfer_scope.run(memory_->run_transfers(std::move(transfers)));
+    co_return result ? std::move(*result) : std::move(failed_transfers);
   }
 
   // Returns the data. The system calls report a bad address, and can reach any memory.
