@@ -13,6 +13,9 @@
 **Test.** `ImportTest.LinksFollowTheSourceAndAreVerified`, `ChangeOfTheCopyHidesNoDifference`. `ChangingImportTest` changes a source between and during overlapping runs, kills one, and compares
 the trees after the manual's procedure. Its files have few sizes and one modification time.
 
+With the rule of the change time planted again, `ChangeOfTheCopyHidesNoDifference` fails, but the first seeded test passed, also with a bias towards recent paths.
+It now also changes a linked file and removes that name, and one of its two seeds then found the planted rule in 2 of 3 runs.
+
 `RepeatedImportCopiesOnlyWhatHasChanged` now expects 5 copies instead of 14: a new link no longer has the file's nine other names copied again.
 
 **Cost.** A repeated run reads both trees. The decision has the times.

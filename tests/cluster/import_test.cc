@@ -446,7 +446,7 @@ TEST_P(ChangingImportTest, ProcedureEndsWithEqualTreesAfterOverlappingAndKilledR
     }
   };
   apply_changes(200, /*is_import_running=*/false);
-  for (uint64_t round = 0; round < select_size(6, 300); ++round) {
+  for (uint64_t round = 0; round < select_size(12, 300); ++round) {
     SCOPED_TRACE(round);
     {
       const Subprocess killed_import(make_import_command({}, 1));

@@ -6,6 +6,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <random>
 
 #include "base/bytes.h"
@@ -34,8 +35,8 @@ class RandomTreeChanges {
     const Path other_path = generate_path();
     std::error_code ignored;
     const bool is_file = is_regular_file(symlink_status(path, ignored));
-    const uint64_t kind = random_() % 20;
-    if (kind < 5) {
+    const uint64_t kind = random_() % 22;
+    if (kind < 4) {
       replace_file(path, generate_size(), generate_byte());
     } else if (kind < 9) {
       std::ignore = link(path.c_str(), scratch_path_.c_str());
@@ -55,6 +56,8 @@ class RandomTreeChanges {
       std::ignore = random_() % 2 == 0 ? mkfifo(scratch_path_.c_str(), 0644)
                                        : symlink("absent", scratch_path_.c_str());
       publish_scratch_file(path);
+    } else if (kind >= 20) {
+      change_and_unlink_linked_file();
     } else if (exists(path, ignored)) {
       change_metadata(path);
     }
@@ -103,6 +106,22 @@ class RandomTreeChanges {
       ASSERT_EQ(try_rename(scratch_path_, path), 0);
     }
     std::ignore = unlink(scratch_path_.c_str());
+  }
+
+  // The removal of the same name from a copy raises the change time of its other names.
+  void change_and_unlink_linked_file() {
+    std::vector<Path> paths;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(root_)) {
+      if (is_regular_file(entry.symlink_status()) && entry.hard_link_count() > 1) {
+        paths.push_back(entry.path());
+      }
+    }
+    std::ranges::sort(paths);
+    if (!paths.empty()) {
+      const Path& path = paths[random_() % paths.size()];
+      change_metadata(path);
+      remove(path);
+    }
   }
 
   // The ACL keeps the mode, so that only the attribute differs.
