@@ -14,7 +14,8 @@ class RestartCapacityTest : public FaultFixture {
  protected:
   // Starts node 1, whose /tmp is full if `has_full_disk`.
   void start_cluster_with_child_node(bool has_full_disk) {
-    start_cluster({.node_count = 1, .lock_server_count = 1, .serves_rename_ioctl = true});
+    // A write then reaches the node's queue while the block server is paused.
+    start_cluster({.node_count = 1, .lock_server_count = 1, .clock_mode = "continuous"});
     // The cluster's directory may be below /tmp.
     constexpr const char* kScript = R"(
 mkdir "$0/tmp" && mount -t tmpfs -o size=4k tmpfs "$0/tmp" && mkdir -p "$0/tmp/${0#/tmp/}" &&
