@@ -1,7 +1,8 @@
 /* Stores, reads and removes whole files. See libtandemfs(3).
  *
  * The functions work on any filesystem, and are thread-safe. A change is atomic, and durable when
- * its call returns. Those that return int give 0, or -1 with errno set. */
+ * its call returns. Those that return int give 0, or -1 with errno set. The functions of watches
+ * state their own rules. */
 
 #ifndef TANDEMFS_H
 #define TANDEMFS_H
@@ -92,7 +93,8 @@ int tandemfs_channel_put(struct tandemfs_channel* channel, const char* name, con
 int tandemfs_run_batch(struct tandemfs_channel* channel, struct tandemfs_operation* operations,
                        size_t operation_count);
 
-/* Returns NULL with errno set on failure, which is EOPNOTSUPP on another filesystem. */
+/* Returns NULL with errno set on failure, which is EOPNOTSUPP on another filesystem and on a node
+ * without the setting rename_ioctl. */
 struct tandemfs_watch* tandemfs_open_watch(int directory);
 void tandemfs_close_watch(struct tandemfs_watch* watch);
 /* Returns 1 with an event, or 0 after `timeout_ms`, which is negative for no timeout. */
