@@ -85,7 +85,7 @@ class AdministrationTest : public ClusterTest {
   void start_cluster_with(const CommandLine& options, const std::string& volume_size = "64G") {
     CommandLine command =
         make_tandemfs_command({"cluster", "up", get_directory(), "--size", volume_size, "--nodes",
-                               std::to_string(kNodeCount)});
+                               std::to_string(kNodeCount), "--clock-mode=stoppable"});
     command.insert(command.end(), options.begin(), options.end());
     run_checked_command(command);
     start_cluster({.node_count = kNodeCount, .volume_size = volume_size});

@@ -28,7 +28,7 @@ class ClockModeTest : public FaultFixture {
 };
 
 TEST_F(ClockModeTest, NewLocalClusterIsContinuous) {
-  start_cluster({.node_count = 1});
+  run_checked_command(make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1"}));
   EXPECT_THAT(read_file(get_config_path()), HasSubstr("clock_mode = \"continuous\""));
   EXPECT_FALSE(does_each_stat_ping());
   EXPECT_EQ(query_first_node()["clock_mode"], "continuous");
@@ -38,6 +38,11 @@ TEST_F(ClockModeTest, NewLocalClusterIsContinuous) {
   EXPECT_THAT(run_cluster_up("steady").error_output, HasSubstr("expected stoppable or continuous"));
   stop_cluster();
   ASSERT_EQ(run_cluster_up("stoppable").exit_code, 0);
+  EXPECT_TRUE(does_each_stat_ping());
+}
+
+TEST_F(ClockModeTest, FixtureRunsTheDeployedDefault) {
+  start_cluster({.node_count = 1});
   EXPECT_TRUE(does_each_stat_ping());
 }
 

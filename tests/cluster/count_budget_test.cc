@@ -99,7 +99,7 @@ class CountBudgetTest : public ClusterTest {
 };
 
 TEST_F(CountBudgetTest, DeliveryIntoATopLevelDirectory) {
-  start_cluster({.node_count = 1});
+  start_cluster({.node_count = 1, .clock_mode = "continuous"});
   check_counts(create_mailbox("", std::filesystem::perms(0755)),
                {{"node-0", "fuse.requests", 19},
                 {"node-0", "fuse.procfs_reads", kProcfsReadCount},
@@ -121,7 +121,7 @@ TEST_F(CountBudgetTest, DeliveryIntoAnotherUsersDirectoryWithAStoppableClock) {
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
-  start_cluster({.node_count = 1});
+  start_cluster({.node_count = 1, .clock_mode = "continuous"});
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
                {{"node-0", "fuse.requests", 28},
                 {"node-0", "fuse.procfs_reads", kProcfsReadCount},
@@ -130,7 +130,7 @@ TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildir) {
 }
 
 TEST_F(CountBudgetTest, DeliveryIntoAPrivateMaildirWithDirectoryDescriptors) {
-  start_cluster({.node_count = 1});
+  start_cluster({.node_count = 1, .clock_mode = "continuous"});
   uses_directory_descriptors = true;
   check_counts(create_mailbox("domain/user/Maildir", std::filesystem::perms::owner_all),
                {{"node-0", "fuse.requests", 16}});

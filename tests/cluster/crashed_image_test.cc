@@ -21,9 +21,9 @@ class CrashedImageTest : public ClusterTest {
   static constexpr size_t kMessageCount = 20;
 
   void SetUp() override {
-    run_checked_command(
-        make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers",
-                               "1", "--size", "32M", "--durability-mode", "intent_log"}));
+    run_checked_command(make_tandemfs_command(
+        {"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers", "1",
+         "--clock-mode=stoppable", "--size", "32M", "--durability-mode", "intent_log"}));
     for (size_t index = 0; index < kMessageCount; ++index) {
       write_file(get_mount(0) / "temporary", std::to_string(index));
       ASSERT_EQ(try_rename(get_mount(0) / "temporary", get_mount(0) / std::to_string(index)), 0);

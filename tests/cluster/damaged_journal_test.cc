@@ -13,9 +13,9 @@ using testing::HasSubstr;
 class DamagedJournalTest : public ClusterTest {
  protected:
   void SetUp() override {
-    run_checked_command(
-        make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers",
-                               "1", "--size", "32M", "--durability-mode", "intent_log"}));
+    run_checked_command(make_tandemfs_command(
+        {"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers", "1",
+         "--clock-mode=stoppable", "--size", "32M", "--durability-mode", "intent_log"}));
   }
 
   void deliver_and_crash(bool has_later_record = false) {

@@ -19,7 +19,7 @@ class FullFilesystemTest : public ClusterTest {
     std::filesystem::create_symlink(image_directory / "image", get_image_path());
     run_checked_command(
         make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers",
-                               "1", "--durability-mode", "intent_log"}));
+                               "1", "--clock-mode=stoppable", "--durability-mode", "intent_log"}));
   }
 
   void TearDown() override {

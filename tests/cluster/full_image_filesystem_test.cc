@@ -32,7 +32,7 @@ class FullImageFilesystemTest : public FaultFixture,
   void start_two_nodes() {
     run_checked_command(
         make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "2", "--lock-servers",
-                               "1", "--durability-mode", GetParam()}));
+                               "1", "--clock-mode=stoppable", "--durability-mode", GetParam()}));
   }
 
   int fill_image_filesystem() {

@@ -133,6 +133,9 @@ void ClusterTest::start_cluster(const ClusterShape& shape) {
   }
   if (!shape.clock_mode.empty()) {
     command.push_back("--clock-mode=" + shape.clock_mode);
+  } else if (!exists(get_config_path())) {
+    // A deployment's default. Without a configuration file, `cluster up` selects "continuous".
+    command.emplace_back("--clock-mode=stoppable");
   }
   run_checked_command(command);
 }

@@ -91,8 +91,10 @@ void change_audit_rule(uint16_t type) {
 
 class PendingCreateTest : public FaultFixture {
  protected:
-  void start_cluster_with_directory(const std::string& flush_latency) {
-    start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "256M"});
+  void start_cluster_with_directory(const std::string& flush_latency,
+                                    const std::string& clock_mode = "") {
+    start_cluster(
+        {.node_count = 2, .lock_server_count = 1, .volume_size = "256M", .clock_mode = clock_mode});
     fs::create_directory(get_mount(0) / "directory");
     write_file(get_mount(0) / "directory/first", "");
     terminate_process("block");
@@ -103,6 +105,9 @@ class PendingCreateTest : public FaultFixture {
     fs::remove(get_mount(0) / "directory/first");
     initial_reply_count_ = query_counter("node-0", "fuse.early_create_replies");
   }
+
+  // With "stoppable", a create would wait for a ping of the paused server before its CREATE.
+  void start_cluster_for_block_server_pause() { start_cluster_with_directory("0s", "continuous"); }
 
   BackgroundCall start_create(const std::string& name) {
     return start_call(std::bind_front(create_file_exclusively, get_mount(0) / "directory" / name));
@@ -116,7 +121,7 @@ class PendingCreateTest : public FaultFixture {
 
   // The paused block server has not read the create's record when it is killed.
   BackgroundCall start_lost_create(const std::function<void()>& prepare_directory = [] {}) {
-    start_cluster_with_directory("0s");
+    start_cluster_for_block_server_pause();
     prepare_directory();
     pause_process("block");
     BackgroundCall call = start_create("new");
@@ -151,7 +156,7 @@ class PendingCreateTest : public FaultFixture {
 };
 
 TEST_F(PendingCreateTest, CreatesInOneDirectoryWaitTogetherAndStayHidden) {
-  start_cluster_with_directory("0s");
+  start_cluster_for_block_server_pause();
   const Path directory = get_mount(0) / "directory";
   const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   ASSERT_GE(inotify_add_watch(events.get(), directory.c_str(), IN_CREATE), 0);

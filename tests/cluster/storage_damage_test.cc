@@ -15,9 +15,9 @@ using testing::HasSubstr;
 class StorageDamageTest : public DiskFaultFixture {
  protected:
   void start_cluster_with_log() const {
-    run_checked_command(
-        make_tandemfs_command({"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers",
-                               "1", "--size", "32M", "--durability-mode", "intent_log"}));
+    run_checked_command(make_tandemfs_command(
+        {"cluster", "up", get_directory(), "--nodes", "1", "--lock-servers", "1",
+         "--clock-mode=stoppable", "--size", "32M", "--durability-mode", "intent_log"}));
   }
 
   // Node 0 has written far less than 1 MiB of its ring.
