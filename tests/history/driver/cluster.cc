@@ -32,14 +32,15 @@ std::string format_quoted_endpoint(Target host) {
   return fmt::format("\"{}:7000\"", PrivateNetwork::get_address(host));
 }
 
-bool is_unexpected_log_line(std::string_view line) {
+bool is_unexpected_log_line(std::string_view line, bool has_standby) {
   const auto contains_any = [&](std::initializer_list<std::string_view> texts) {
     return std::ranges::any_of(
         texts, [&](std::string_view text) { return line.find(text) != std::string_view::npos; });
   };
   // The coordinator may lose the block server, and a replaced one refuses the writes that it holds.
   return contains_any({"Sanitizer", ": runtime error: ", "Z [error] ", "Z [critical] "}) &&
-         !contains_any({"cannot fence slot", " was taken over by host "});
+         !contains_any({"cannot fence slot"}) &&
+         !(has_standby && contains_any({" was taken over by host "}));
 }
 
 }  // namespace
@@ -284,7 +285,7 @@ std::vector<std::string> Cluster::find_unexpected_log_lines() const {
     for (std::string line; std::getline(log, line);) {
       if (line.ends_with(kKillMarker) || line.ends_with(kStartMarker)) {
         is_killed = line.ends_with(kKillMarker);
-      } else if (!is_killed && is_unexpected_log_line(line) &&
+      } else if (!is_killed && is_unexpected_log_line(line, options_.has_standby) &&
                  !expected_errors_.contains(line.substr(line.find("] ") + 2))) {
         lines.push_back(fmt::format("{}: {}", entry.path().string(), line));
       }
