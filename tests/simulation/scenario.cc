@@ -97,7 +97,7 @@ std::string Scenario::describe() const {
   if (cluster.continuous_node_mask != 0) {
     text += fmt::format("; mask of continuous clocks {:#x}", cluster.continuous_node_mask);
   }
-  return text;
+  return uses_original_steps ? text + "; original steps" : text;
 }
 
 Scenario draw_scenario(uint64_t seed) {

@@ -28,6 +28,7 @@ struct Scenario {
   bool loses_power_before_audit = false;
   bool uses_fault_variants = false;  // See FaultInjector.
   bool reuses_blocks = false;        // See check_block_reuse.
+  bool uses_original_steps = false;  // See Workload.
   // This node is killed after the faults and never returns, so others must reclaim its space.
   std::optional<uint32_t> retired_node;
 

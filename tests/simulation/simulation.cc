@@ -65,10 +65,11 @@ class Simulation {
         faults_(cluster_, scenario.uses_fault_variants) {
     cluster_.get_fault_log().may_run_out_of_space = scenario.is_disk_small;
     for (const WorkloadPlan& plan : scenario.workloads) {
-      workloads_
-          .emplace_back(get_workload_type(plan.type_name),
-                        plan.type_name + std::to_string(workloads_.size()), plan.directory_name)
-          .client_nodes = plan.client_nodes;
+      Workload& workload = workloads_.emplace_back(
+          get_workload_type(plan.type_name), plan.type_name + std::to_string(workloads_.size()),
+          plan.directory_name);
+      workload.client_nodes = plan.client_nodes;
+      workload.uses_original_steps = scenario.uses_original_steps;
     }
   }
   Simulation(const Simulation&) = delete;

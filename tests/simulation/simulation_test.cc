@@ -126,6 +126,16 @@ TEST_P(FailedSeedTest, SeedsThatOnceFailedPass) {
   }
 }
 
+TEST_P(FailedSeedTest, SeedsThatOnceFailedPassWithTheirOriginalSteps) {
+  const std::vector<uint64_t> seeds = read_failed_seeds();
+  for (size_t index = GetParam(); index < seeds.size(); index += kSeedShardCount) {
+    Scenario scenario = draw_scenario(seeds[index]);
+    scenario.cluster.continuous_node_mask = 0;
+    scenario.uses_original_steps = true;
+    expect_simulation_passes(scenario);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Shards, FailedSeedTest, testing::Range(size_t{0}, kSeedShardCount));
 
 // The seeds of f7b7a14. A new fault belongs in a variant, because a new FaultType changes all

@@ -37,7 +37,7 @@ Task<> write_fragments(ClientSession& session, Handle file) {
     }
   }
   // Freeing 200 extents takes several transactions.
-  if (session.random.draw_chance(0.3)) {
+  if (!session.workload.uses_original_steps && session.random.draw_chance(0.3)) {
     co_await session.client.truncate(file, session.random.draw_below(4 * kBlockBytes));
   }
 }

@@ -22,7 +22,7 @@ uint64_t draw_write_length(Random& random) {
 // Returns whether the message was delivered. Like a mail server, it stops at the first error.
 Task<bool> deliver_message(ClientSession& session, Path target, bool uses_link) {
   RecordingClient& client = session.client;
-  if (session.random.draw_chance(0.2)) {
+  if (!session.workload.uses_original_steps && session.random.draw_chance(0.2)) {
     const bool succeeded =
         co_await client.put(target, draw_write_length(session.random),
                             uses_link ? RenameMode::kNoReplace : RenameMode::kReplace);
@@ -133,7 +133,7 @@ Task<> run_overwrite_step(ClientSession& session) {
       session.directories[session.random.draw_chance(0.8) ? kTemporary : kNew];
   const Path own{directory, session.workload.make_unique_name()};
   const uint64_t choice = session.random.draw_below(40);
-  if (choice >= 24 && choice < 30) {
+  if (!session.workload.uses_original_steps && choice >= 24 && choice < 30) {
     co_await client.put(target, draw_write_length(session.random),
                         choice == 24 ? RenameMode::kNoReplace : RenameMode::kReplace);
   } else if (choice < 30 || names.empty()) {

@@ -52,6 +52,9 @@ struct Workload {
   std::string directory_name;
   History history;
   std::vector<uint32_t> client_nodes;
+  // Selects the operations and names with which the seeds of failed_seeds.txt failed: no put, no
+  // truncation after fragments, and no host part. A later draw or operation must test this flag.
+  bool uses_original_steps = false;
 
   uint64_t name_count = 0;
   // Names that probably exist. A fault may make any of them wrong.
@@ -60,12 +63,14 @@ struct Workload {
   size_t audited_failure_count = 0;
 
   std::string make_unique_name() {
-    return add_host_part(history.get_title() + "_" + std::to_string(++name_count));
+    return add_host_part(history.get_title() + (uses_original_steps ? "." : "_") +
+                         std::to_string(++name_count));
   }
   // Puts three quarters of the names into three host groups, a few consecutive ones into each.
   std::string add_host_part(const std::string& name) const {
     const uint64_t host = name_count / 4 % 4;
-    return host == 0 ? name : "1700000000." + name + ".mx" + std::to_string(host);
+    return host == 0 || uses_original_steps ? name
+                                            : "1700000000." + name + ".mx" + std::to_string(host);
   }
 };
 
