@@ -4,8 +4,8 @@
 
 `recovery.md` gives the order: lease, fence, replay, regrant. This entry gives the timing that keeps
 one fault below a 3 s stall without fencing a healthy node, and the choices that it left open.
-L is the configured lease, 2 s by default. The constants are in `src/membership/timing.h` and
-`election.cc`.
+L is the configured lease, 2 s by default. The constants are in `src/membership/timing.h`. The rules of elections have since been replaced by
+[one order of fitness](fitness.md).
 
 ## Arithmetic
 

@@ -64,6 +64,10 @@ class NbdClient final : public BlockClient {
   uint64_t get_boot_id() const override { return export_.boot_id; }
   std::string get_server_version() const override { return export_.program_version.to_string(); }
 
+  Duration get_round_trip() const override {
+    return sampled_cookie_ ? std::max(round_trip_, get_time() - sample_start_time_) : round_trip_;
+  }
+
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override {
     return execute(nbd::kRead, 0, offset, length);
   }
@@ -265,6 +269,7 @@ class NbdClient final : public BlockClient {
       stream_->send(get_struct_bytes(*ping));
       ping_flush_count_ = stream_->get_flush_count();
       ping_counter.add();
+      start_sample(kPingCookie);
     }
     if (stream_->get_flush_count() == ping_flush_count_) {
       sent_pings_.splice(sent_pings_.end(), unsent_pings_);
@@ -297,12 +302,21 @@ class NbdClient final : public BlockClient {
     bytes_in_flight_ += request.get_transfer_bytes();
     request.cookie = free_cookies_.back();
     free_cookies_.pop_back();
+    start_sample(request.cookie);
     for (const ByteSpan part : {get_struct_bytes(request), payload, payload_suffix}) {
       if (!part.empty()) {
         stream_->send(part);
       }
     }
     return sent_requests_[request.cookie] = {request};
+  }
+
+  // One request at a time is timed.
+  void start_sample(uint64_t cookie) {
+    if (!sampled_cookie_) {
+      sampled_cookie_ = cookie;
+      sample_start_time_ = get_time();
+    }
   }
 
   Task<> run_receiver() { fail((co_await receive_replies()).error()); }
@@ -335,6 +349,10 @@ class NbdClient final : public BlockClient {
   }
 
   void complete_request(const nbd::Request& request, Result<Bytes> result) {
+    if (sampled_cookie_ == request.cookie.value()) {
+      sampled_cookie_.reset();
+      round_trip_ = get_time() - sample_start_time_;
+    }
     SentRequest& sent = sent_requests_[request.cookie];
     sent.request.reset();
     sent.complete(std::move(result));
@@ -453,6 +471,9 @@ class NbdClient final : public BlockClient {
   std::array<SentRequest, kPingCookie + 1> sent_requests_;  // Indexed by cookie.
   std::vector<uint32_t> free_cookies_ = std::vector<uint32_t>(nbd::kMaxRequestsInFlight);
   uint64_t bytes_in_flight_ = 0;
+  std::optional<uint64_t> sampled_cookie_;
+  Instant sample_start_time_;
+  Duration round_trip_{};
   bool can_allocate_ = true;
   bool has_received_ = false;  // Since the last tick.
   TaskScope tasks_;

@@ -49,6 +49,9 @@ class BlockClient : public BlockDevice {
   // Identifies this run of the block server. A later run has a greater value.
   virtual uint64_t get_boot_id() const = 0;
 
+  // Of a recent request or ping, or the age of one that is unanswered. It sends nothing.
+  virtual Duration get_round_trip() const = 0;
+
   // Enables writes on this connection. Fails with ESTALE unless `registration` is current.
   virtual Task<Status> register_writer(Registration registration) = 0;
 

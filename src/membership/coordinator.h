@@ -24,7 +24,6 @@ class Coordinator {
   // Invites the other lock servers to take over, and continues the term until one does. Returns
   // whether the record has the invitation yet.
   bool resign();
-  void withdraw_resignation() { publisher_.get_draft().has_resigned = 0; }
   bool is_resignation_durable() const {
     return publisher_.get_durable_record() && publisher_.get_durable_record()->has_resigned != 0;
   }

@@ -7,14 +7,6 @@
 namespace tandemfs {
 namespace {
 
-// Timeouts are counted in polls, one for each MembershipTiming::record_interval, so that a pause
-// of this process or of the array does not count as the coordinator's silence.
-constexpr uint32_t kDisconnectedTimeoutPolls = 3;
-constexpr uint32_t kTimeoutPolls = 8;
-constexpr uint32_t kIsolatedCandidateTimeoutPolls = 16;
-constexpr uint32_t kIsolatedCoordinatorPolls = 3;
-// Longer than a node needs to reconnect to a reachable coordinator.
-constexpr uint32_t kBrokenLinkPolls = 14;
 // Writes by a conflicting coordinator that prove that it is alive.
 constexpr uint32_t kConflictWriteCount = 3;
 
@@ -25,27 +17,69 @@ bool may_have_longer_leases(const ViewRecord& record, Duration lease) {
          (record.has_stale_leases != 0 || record.count_active_nodes() > 0);
 }
 
+// A slow link to the array also delays the record, but not the coordinator's heartbeats.
+Fitness get_coordinator_fitness(ServerContext& context, const ViewRecord& record) {
+  Fitness fitness = record.coordinator_fitness;
+  for (const auto& [peer_id, peer] : context.peers.get_peers()) {
+    if (peer.is_lock_server() &&
+        peer.heartbeat.instance == record.view.lock_server_instances[record.view.coordinator] &&
+        context.peers.has_heartbeat_within(peer, context.timing.recent_heartbeat_age)) {
+      fitness.array_round_trip_ms = peer.heartbeat.fitness.array_round_trip_ms;
+    }
+  }
+  return fitness;
+}
+
+// Returns why a running coordinator is replaced, and for how long that reason must have lasted.
+std::pair<const char*, Duration> get_challenge(const ViewRecord& record, Advantage advantage,
+                                               const MembershipTiming& timing) {
+  if (record.has_resigned != 0) {
+    return {"the coordinator has resigned", Duration::zero()};
+  }
+  switch (advantage) {
+    case Advantage::kIsNotIsolated:
+      return {"the coordinator is cut off from most nodes", timing.unfit_coordinator_timeout};
+    case Advantage::kCanRenewLeases:
+      return {"the coordinator's round trip to the block server is too long to renew leases",
+              timing.unfit_coordinator_timeout};
+    case Advantage::kHearsMoreNodes:
+      return {"a node cannot reach the coordinator", timing.broken_link_timeout};
+    default:
+      return {"most nodes find the coordinator slow", Duration::zero()};
+  }
+}
+
 }  // namespace
 
 struct Election::Observation : Predecessor {
-  uint32_t unchanged_poll_count = 0;
-  uint32_t isolated_poll_count = 0;
-  uint32_t broken_link_poll_count = 0;
+  // By `clock_`: the latest poll, and the first that read `block`.
+  Duration poll_time{};
+  Duration change_time{};
+  std::optional<Duration>
+      reason_start_time;                   // The first of the latest polls with a takeover reason.
+  bool has_changed = false;                // At the latest poll.
+  Advantage advantage = Advantage::kNone;  // Of this server over the coordinator.
   uint32_t conflict_write_count = 0;
 };
 
 Task<Result<Predecessor>> Election::wait_for_takeover() {
   Observation observation;
   while (true) {
+    const Instant next_poll_time = get_time() + context_.timing.record_interval;
     CO_TRY(co_await poll_record(observation));
     CO_TRY(check_compatibility(observation));
-    const char* reason = context_.is_handing_over ? nullptr : find_takeover_reason(observation);
+    const char* reason = context_.is_exiting ? nullptr : find_takeover_reason(observation);
+    if (reason == nullptr) {
+      observation.reason_start_time.reset();
+    } else if (should_defer_to_rival(observation)) {
+      reason = nullptr;
+    }
     const bool do_marks_permit = check_marks(observation);
     if (reason == nullptr || has_lost_durable_record(observation)) {
-      co_await context_.peers.wait_for_resignation(context_.timing.record_interval);
+      co_await context_.peers.wait_for_resignation(
+          std::max(next_poll_time - get_time(), Duration::zero()));
     } else if (!do_marks_permit) {
-      const Instant poll_time = get_time() + context_.timing.record_interval;
-      while (get_time() < poll_time && !check_marks(observation)) {
+      while (get_time() < next_poll_time && !check_marks(observation)) {
         co_await sleep_for(context_.timing.min_view_interval);
       }
     } else if (is_registered_) {
@@ -64,10 +98,10 @@ Task<Result<Predecessor>> Election::wait_for_takeover() {
 
 Task<Status> Election::poll_record(Observation& observation) {
   Bytes block = CO_TRY(co_await context_.array.read(kViewRecordOffset, kBlockBytes));
-  if (block == observation.block) {
-    ++observation.unchanged_poll_count;
-  } else {
-    observation.unchanged_poll_count = 0;
+  observation.poll_time = clock_.get_elapsed();
+  observation.has_changed = block != observation.block;
+  if (observation.has_changed) {
+    observation.change_time = observation.poll_time;
     observation.record = decode_view_record(block, context_.volume_id);
     observation.salvaged_record = observation.record.value_or(
         salvage_view_record(block, context_.settings, context_.array.get_boot_id()));
@@ -78,14 +112,17 @@ Task<Status> Election::poll_record(Observation& observation) {
     observation.lease_horizon = get_time() + std::max(context_.timing.lease, recorded_lease);
   }
   if (const auto& record = observation.record) {
-    const bool is_coordinator_isolated =
-        is_isolated(record->heard_node_count, context_.peers.count_responsive_nodes());
-    observation.isolated_poll_count =
-        is_coordinator_isolated ? observation.isolated_poll_count + 1 : 0;
-    const bool hears_more_nodes =
-        context_.peers.count_responsive_nodes() > record->heard_node_count;
-    observation.broken_link_poll_count =
-        hears_more_nodes ? observation.broken_link_poll_count + 1 : 0;
+    // With this margin, round trips near the limit do not make the role alternate.
+    Fitness fitness = context_.get_fitness();
+    fitness.set_array_round_trip(2 * fitness.get_array_round_trip());
+    observation.advantage =
+        find_advantage(fitness, get_coordinator_fitness(context_, *record), context_.timing);
+    const bool is_challenged =
+        record->has_resigned != 0 || observation.advantage != Advantage::kNone;
+    challenge_start_time_ =
+        is_challenged
+            ? std::optional(challenge_start_time_.value_or(context_.peers.get_listening_time()))
+            : std::nullopt;
     if (record->view.boot_id == context_.array.get_boot_id() &&
         record->settings == context_.settings) {
       context_.views.offer_view(record->view);
@@ -95,7 +132,7 @@ Task<Status> Election::poll_record(Observation& observation) {
 }
 
 Status Election::check_compatibility(Observation& observation) {
-  if (!observation.record || observation.unchanged_poll_count > 0) {
+  if (!observation.record || !observation.has_changed) {
     return {};
   }
   const ViewRecord& record = *observation.record;
@@ -152,33 +189,47 @@ const char* Election::find_takeover_reason(const Observation& observation) {
   if (coordinator_instance == context_.instance) {
     return "it was the coordinator before it reconnected to the block server";
   }
+  const Duration unchanged_time = observation.poll_time - observation.change_time;
   if (record.settings != context_.settings) {
     // The other process writes at an interval that follows from its own lease.
-    const Duration unchanged_time =
-        observation.unchanged_poll_count * context_.timing.record_interval;
     return unchanged_time > Duration(record.settings.lease_ns)
                ? "a coordinator with other settings has stopped"
                : nullptr;
   }
-  if (record.has_resigned != 0) {
-    return "the coordinator has resigned";
+  const MembershipTiming& timing = context_.timing;
+  if (challenge_start_time_) {
+    const auto [reason, timeout] = get_challenge(record, observation.advantage, timing);
+    if (context_.peers.get_listening_time() - *challenge_start_time_ >= timeout) {
+      return reason;
+    }
   }
-  if (observation.isolated_poll_count >= kIsolatedCoordinatorPolls) {
-    return "the coordinator is cut off from most nodes";
-  }
-  if (observation.broken_link_poll_count >= kBrokenLinkPolls) {
-    return "a node cannot reach the coordinator";
-  }
-  uint32_t timeout_polls = kTimeoutPolls;
-  if (record.count_active_nodes() > 0 &&
-      is_isolated(context_.peers.count_responsive_nodes(), record.heard_node_count)) {
-    timeout_polls = kIsolatedCandidateTimeoutPolls;
+  Duration timeout = timing.silent_coordinator_timeout;
+  if (record.count_active_nodes() > 0 && is_isolated(context_.peers.count_responsive_nodes(),
+                                                     record.coordinator_fitness.heard_node_count)) {
+    timeout = timing.isolated_candidate_timeout;
   } else if (!context_.peers.is_lock_server_responsive(coordinator_instance)) {
-    timeout_polls = kDisconnectedTimeoutPolls;
+    timeout = timing.unfit_coordinator_timeout;
   }
-  return observation.unchanged_poll_count >= timeout_polls
-             ? "the coordinator has stopped renewing its lease"
-             : nullptr;
+  return unchanged_time >= timeout ? "the coordinator has stopped renewing its lease" : nullptr;
+}
+
+bool Election::should_defer_to_rival(Observation& observation) {
+  observation.reason_start_time = observation.reason_start_time.value_or(observation.poll_time);
+  const View& view = observation.salvaged_record.view;
+  // The first coordinator of a boot is replaced later if necessary. All nodes wait for it.
+  if (view.boot_id != context_.array.get_boot_id() ||
+      observation.poll_time - *observation.reason_start_time >= context_.timing.rival_precedence) {
+    return false;
+  }
+  const uint64_t coordinator_instance = view.lock_server_instances[view.coordinator];
+  const Fitness fitness = context_.get_fitness();
+  return std::ranges::any_of(context_.peers.get_peers(), [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.is_lock_server() && peer.heartbeat.instance != coordinator_instance &&
+           peer.heartbeat.is_exiting == 0 &&
+           context_.peers.has_heartbeat_within(peer, context_.timing.recent_heartbeat_age) &&
+           find_advantage(peer.heartbeat.fitness, fitness, context_.timing) != Advantage::kNone;
+  });
 }
 
 }  // namespace tandemfs

@@ -39,11 +39,20 @@ class Election {
   bool check_marks(const Observation& observation);
   // Returns why the coordinator should be replaced, or null.
   const char* find_takeover_reason(const Observation& observation);
+  // Call it for each poll with a takeover reason. A fitter candidate stands first, if it does so
+  // within MembershipTiming::rival_precedence.
+  bool should_defer_to_rival(Observation& observation);
 
   ServerContext& context_;
   // Until then the first write of a boot waits for all voters, because only a minority of them may
   // have run to the end of the previous boot.
   const Instant report_deadline_ = get_time() + context_.timing.peer_timeout;
+  // Read once for each poll, so that a pause of this process or of the array does not count as the
+  // coordinator's silence.
+  ListeningClock clock_{context_.timing.max_listening_gap};
+  // Since when the coordinator has resigned or is less fit than this server, in the listening time
+  // of the peers, by which their leases expire. It outlasts a compare-and-write that has failed.
+  std::optional<Duration> challenge_start_time_;
   bool is_registered_ = false;
   bool is_refused_ = false;
 };

@@ -29,7 +29,7 @@ uint64_t LockServerMonitor::select_instance(uint32_t server_id, uint64_t current
     if (!peer.is_lock_server() || peer.heartbeat.id != server_id || !peer.reachable_time) {
       continue;
     }
-    if (peer.heartbeat.is_handing_over != 0) {
+    if (peer.heartbeat.is_handing_over()) {
       grace_ends_[server_id] = {};
       continue;
     }

@@ -126,6 +126,10 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     }
   }
 
+  void set_array_probe(std::function<Duration()> get_round_trip) override {
+    get_array_round_trip_ = std::move(get_round_trip);
+  }
+
   void report_geometry(KnownGeometry geometry) override {
     if (std::exchange(geometry_, geometry) != geometry) {
       request_heartbeats();
@@ -248,10 +252,13 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   }
 
   Heartbeat make_heartbeat() override {
+    Fitness fitness;
+    fitness.set_array_round_trip(get_array_round_trip_());
     return {.state = state_,
             .instance = identity_.instance,
             .id = node_id_,
             .join_count = identity_.join_count,
+            .fitness = fitness,
             .keeps_file_locks = keeps_file_locks_,
             .has_reclaimed_file_locks = has_reclaimed_file_locks_,
             .replaces_process = replaces_process_,
@@ -387,6 +394,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   bool is_cut_off_from_owner_ = false;
   bool expects_successor_ = false;
   bool keeps_file_locks_ = false;
+  std::function<Duration()> get_array_round_trip_ = Duration::max;
   KnownGeometry geometry_;
   RetainedSpace local_retained_space_;
   RetainedSpace total_retained_space_;

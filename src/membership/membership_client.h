@@ -69,6 +69,10 @@ class MembershipClient {
   // over if most nodes can reach only its host.
   virtual void report_owner_search(int error_code) = 0;
 
+  // Each heartbeat reports the result of `get_round_trip`, for the choice of a replayer. It is
+  // that of the node's connection to the block server, or Duration::max() if it has none.
+  virtual void set_array_probe(std::function<Duration()> get_round_trip) = 0;
+
   // Makes `geometry` visible in the status of the lock servers.
   virtual void report_geometry(KnownGeometry geometry) = 0;
 

@@ -7,6 +7,7 @@
 #include "base/counter.h"
 #include "base/gauge.h"
 #include "format/incarnation.h"
+#include "membership/array_prober.h"
 #include "membership/coordinator.h"
 #include "membership/final_heartbeat_keeper.h"
 #include "membership/server_link.h"
@@ -18,6 +19,7 @@ namespace {
 
 // Twice the processes of the largest cluster, since a replaced connection may linger.
 constexpr size_t kMaxPeerCount = size_t{2} * (kMaxNodeCount + kMaxLockServerCount);
+static_assert(Fitness{.heard_node_count = kMaxPeerCount}.heard_node_count == kMaxPeerCount);
 constexpr size_t kMaxSendBufferBytes = 64 * kKibibyte;
 
 Counter slow_handover_counter("membership.slow_server_handovers");
@@ -113,7 +115,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   }
 
   Task<> hand_over() override {
-    is_exiting_ = is_handing_over_ = true;
+    is_exiting_ = true;
     const Instant deadline = get_time() + timing_.handover_timeout;
     co_await leave_view(deadline);
     while (get_time() < deadline &&
@@ -179,12 +181,19 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     array_scope_.close();
   }
 
+  Fitness get_fitness() {
+    Fitness fitness{.heard_node_count = peers_.count_responsive_nodes(),
+                    .is_slow = is_slow_ ? 1U : 0U};
+    fitness.set_array_round_trip(array_prober_.get_round_trip());
+    return fitness;
+  }
+
   Heartbeat make_heartbeat() override {
     return {.state = PeerState::kLockServer,
             .instance = instance_,
             .id = server_id_,
-            .heard_node_count = peers_.count_responsive_nodes(),
-            .is_handing_over = is_handing_over_ ? 1U : 0U,
+            .fitness = get_fitness(),
+            .is_exiting = is_exiting_ ? 1U : 0U,
             .mark_report = marks_.get_report(),
             .connected_nodes = peers_.list_connected_nodes()};
   }
@@ -252,10 +261,11 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     uint32_t heard_node_count = 0;
     while (true) {
       co_await sleep_for(timing_.tick_interval);
-      // The coordinator gives this server no shards until it knows that nodes can reach it.
+      // The coordinator gives this server no shards until it knows that nodes can reach it, and
+      // other candidates defer to it while it seems to hear more nodes.
       const uint32_t previous_count =
           std::exchange(heard_node_count, peers_.count_responsive_nodes());
-      if (heard_node_count > previous_count) {
+      if (heard_node_count != previous_count) {
         request_heartbeats();
       }
       peers_.close_idle_connections();
@@ -274,17 +284,12 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
 
   void stand_aside_while_slow() {
     const bool is_slow = slowness_monitor_.should_stand_aside(count_messages_());
-    if (std::exchange(is_handing_over_, is_slow) != is_slow) {
+    if (std::exchange(is_slow_, is_slow) != is_slow) {
       spdlog::warn("lock server {} {}", server_id_,
                    is_slow ? "hands its shards over, because most nodes find it slow"
                            : "asks for its shards again");
       slow_handover_counter.add(is_slow ? 1 : 0);
       request_heartbeats();
-    }
-    if (coordinator_ && is_slow) {
-      coordinator_->resign();
-    } else if (coordinator_) {
-      coordinator_->withdraw_resignation();
     }
   }
 
@@ -341,9 +346,10 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       co_return tl::unexpected(failure_);
     }
     peers_.set_incarnation(incarnation);
-    TaskScope witness_scope;
+    TaskScope ping_scope;
+    ping_scope.spawn(array_prober_.send_pings(**array, timing_.record_interval));
     if (config_.second_block_server) {
-      witness_scope.spawn(standby_witness_.watch_owner(**array, superblock->volume_id));
+      ping_scope.spawn(standby_witness_.watch_owner(**array, superblock->volume_id));
     }
     // One mark covers all incarnations, so that it exposes an earlier one.
     co_await marks_.attach_volume(make_public_volume_name(*superblock, /*incarnation=*/0),
@@ -361,7 +367,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
                           .views = views_,
                           .peers = peers_,
                           .marks = marks_,
-                          .is_handing_over = is_handing_over_,
+                          .get_fitness = [this] { return get_fitness(); },
+                          .is_exiting = is_exiting_,
                           .power_fence = config_.power_fence};
     co_return co_await run_terms(context);
   }
@@ -399,11 +406,12 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   MarkKeeper marks_;
   FinalHeartbeatKeeper final_heartbeats_;
   StandbyWitness standby_witness_;
+  ArrayProber array_prober_;
   std::function<uint64_t()> count_messages_ = [] { return uint64_t{0}; };
   SlownessMonitor slowness_monitor_{peers_, timing_, server_id_};
   Coordinator* coordinator_ = nullptr;
   bool has_connected_ = false;
-  bool is_handing_over_ = false;
+  bool is_slow_ = false;
   bool is_exiting_ = false;
   Error failure_;
   Event has_failed_;

@@ -4,6 +4,7 @@
 // every lock server. A heartbeat carries the sender's whole state, so it is idempotent and a new
 // coordinator needs no history.
 
+#include "membership/fitness.h"
 #include "membership/member_report.h"
 #include "membership/view.h"
 #include "net/frame.h"
@@ -98,8 +99,8 @@ struct Heartbeat {
   uint64_t instance = 0;  // Random for each process, unless it inherits a NodeIdentity.
   uint32_t id = 0;        // The node id or the lock-server id.
   uint32_t join_count = 0;
-  uint32_t heard_node_count = 0;         // Of a lock server.
-  uint32_t is_handing_over = 0;          // Of a lock server that is about to exit, or is slow.
+  Fitness fitness;
+  uint32_t is_exiting = 0;               // Of a lock server.
   uint8_t keeps_file_locks = 0;          // Of a node that accepts no admission once it is absent.
   uint8_t has_reclaimed_file_locks = 0;  // Of a node, under the admission of its latest join.
   uint8_t replaces_process = 0;       // Of a node with an inherited identity, until it is admitted.
@@ -121,6 +122,8 @@ struct Heartbeat {
   ProgramVersion program_version = get_program_version();
 
   bool is_from_node() const { return state != PeerState::kLockServer; }
+  // Whether a lock server leaves its shards to the others.
+  bool is_handing_over() const { return is_exiting != 0 || fitness.is_slow != 0; }
 
   // Identifies the sender's latest call of join. The view record stores it with the admission.
   uint32_t get_join_token() const { return static_cast<uint32_t>(instance) + join_count; }

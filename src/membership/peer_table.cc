@@ -77,10 +77,11 @@ void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   peer.heartbeat_time = get_listening_time();
   peer.known_view_version =
       std::max(peer.known_view_version, {heartbeat.view_boot_id, heartbeat.view_epoch});
-  if (peer.is_lock_server() && !is_isolated(heartbeat.heard_node_count, count_responsive_nodes())) {
+  if (peer.is_lock_server() &&
+      !is_isolated(heartbeat.fitness.heard_node_count, count_responsive_nodes())) {
     peer.reachable_time = peer.heartbeat_time;
   }
-  if (heartbeat.is_handing_over != 0 && heartbeat.id == views_.get_view().coordinator) {
+  if (heartbeat.is_handing_over() && heartbeat.id == views_.get_view().coordinator) {
     resignations_.notify_all();
   }
 }
@@ -114,14 +115,14 @@ bool PeerTable::has_broken_link(uint32_t server_id) {
 bool PeerTable::is_handing_over(uint64_t instance) const {
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     const Heartbeat& heartbeat = entry.second.heartbeat;
-    return heartbeat.instance == instance && heartbeat.is_handing_over != 0;
+    return heartbeat.instance == instance && heartbeat.is_handing_over();
   });
 }
 
 bool PeerTable::has_responsive_successor() {
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.is_lock_server() && peer.heartbeat.is_handing_over == 0 &&
+    return peer.is_lock_server() && !peer.heartbeat.is_handing_over() &&
            has_heartbeat_within(peer, timing_.peer_timeout);
   });
 }

@@ -51,12 +51,6 @@ struct Peer {
   bool is_lock_server() const { return is_compatible && !heartbeat.is_from_node(); }
 };
 
-// Whether a lock server that hears `node_count` nodes is cut off from most of the nodes, given
-// that there are at least `total_node_count`.
-constexpr bool is_isolated(uint64_t node_count, uint64_t total_node_count) {
-  return node_count < divide_rounding_up(total_node_count, 2);
-}
-
 std::string describe_lost_writes(uint32_t node_id);
 
 // The open membership connections of one lock server. It is maintained whether or not the server

@@ -123,8 +123,8 @@ void ReplayDispatcher::handle_result(const Peer& sender, const ReplayResult& res
 std::optional<PeerTable::PeerId> ReplayDispatcher::select_replayer() {
   const Duration now = context_.peers.get_listening_time();
   // Lowest first: no recent failure as a replayer; a member, because a joining node may have lost
-  // the array; the fewest tickets; the latest heartbeat.
-  using Rank = std::tuple<Duration, bool, ptrdiff_t, Duration, PeerTable::PeerId>;
+  // the array; the estimated cost; the latest heartbeat.
+  using Rank = std::tuple<Duration, bool, Duration, Duration, PeerTable::PeerId>;
   std::optional<Rank> best;
   for (const auto& [peer_id, peer] : context_.peers.get_peers()) {
     const Duration heartbeat_age = now - peer.heartbeat_time;
@@ -132,9 +132,11 @@ std::optional<PeerTable::PeerId> ReplayDispatcher::select_replayer() {
         heartbeat_age >= context_.timing.recent_heartbeat_age) {
       continue;
     }
-    const Rank rank(
-        std::max(penalty_ends_[peer.heartbeat.id], now), peer.heartbeat.state != PeerState::kMember,
-        std::ranges::count(assignments_, peer_id, &Assignment::peer_id), heartbeat_age, peer_id);
+    const auto ticket_count = std::ranges::count(assignments_, peer_id, &Assignment::peer_id);
+    const Rank rank(std::max(penalty_ends_[peer.heartbeat.id], now),
+                    peer.heartbeat.state != PeerState::kMember,
+                    estimate_replay_cost(peer.heartbeat.fitness, ticket_count, context_.timing),
+                    heartbeat_age, peer_id);
     best = std::min(best.value_or(rank), rank);
   }
   return best ? std::optional(std::get<PeerTable::PeerId>(*best)) : std::nullopt;

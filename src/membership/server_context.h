@@ -21,7 +21,8 @@ struct ServerContext {
   ViewTracker& views;
   PeerTable& peers;
   MarkKeeper& marks;
-  const bool& is_handing_over;
+  const std::function<Fitness()> get_fitness;
+  const bool& is_exiting;
   const PowerFence& power_fence;
 };
 

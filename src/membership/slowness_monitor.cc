@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace tandemfs {
 namespace {
@@ -62,12 +61,15 @@ bool SlownessMonitor::is_saturated() const {
 }
 
 bool SlownessMonitor::is_reported_slow() {
-  const auto report_count = std::ranges::count_if(peers_.get_peers(), [this](const auto& entry) {
-    const Peer& peer = entry.second;
-    return peer.is_node() && (peer.heartbeat.slow_server_mask & get_server_bit(server_id_)) != 0 &&
-           peers_.has_heartbeat_within(peer, timing_.recent_heartbeat_age);
-  });
-  return std::cmp_greater(2 * report_count, peers_.count_responsive_nodes());
+  int balance = 0;
+  for (const auto& [peer_id, peer] : peers_.get_peers()) {
+    // A report lasts until the next is due. A node waits peer_timeout for a slow server's reply.
+    if (peer.is_node() &&
+        peers_.has_heartbeat_within(peer, timing_.peer_timeout + timing_.heartbeat_interval)) {
+      balance += (peer.heartbeat.slow_server_mask & get_server_bit(server_id_)) != 0 ? 1 : -1;
+    }
+  }
+  return balance > 0;
 }
 
 }  // namespace tandemfs

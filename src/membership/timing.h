@@ -28,6 +28,14 @@ struct MembershipTiming {
   Duration max_listening_gap = lease / 10;
   Duration recent_heartbeat_age = lease / 4;
   Duration peer_timeout = lease / 2;
+  // Elections. Each timeout is between two multiples of record_interval, so jitter adds no poll.
+  Duration silent_coordinator_timeout = lease * 3 / 8;
+  Duration unfit_coordinator_timeout = lease / 8;  // Or of a silent one that is not connected.
+  Duration isolated_candidate_timeout = lease * 31 / 40;
+  // A candidate learns of a cut link up to 0.35 leases after the node's last heartbeat. With this
+  // timeout and the takeover, that must be less than the 0.85 leases which the node may use.
+  Duration broken_link_timeout = lease * 11 / 40;
+  Duration rival_precedence = lease / 8;  // The delay of a candidate that knows a fitter one.
   Duration reconnect_grace = lease / 10;
   Duration idle_connection_timeout = 2 * lease;
   // A node's refusal of an older image outlasts its connection, for its next process to repeat it.

@@ -44,7 +44,7 @@ ViewPublisher::ViewPublisher(ServerContext& context, const Predecessor& predeces
 
 bool ViewPublisher::prepare_draft() {
   ++draft_.write_count;
-  draft_.heard_node_count = context_.peers.count_responsive_nodes();
+  draft_.coordinator_fitness = context_.get_fitness();
   const auto failures = std::views::transform(
       draft_.node_flags, [](NodeFlags flags) -> uint8_t { return flags.recent_failure; });
   const bool has_grace_period = std::ranges::any_of(

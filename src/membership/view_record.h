@@ -39,13 +39,12 @@ static_assert(kMaxNodeCount <= UINT8_MAX + 1);
 struct ViewRecord {
   uint64_t write_count = 0;  // Each write renews the coordinator's lease.
   SharedSettings settings;
-  uint32_t heard_node_count = 0;  // Node processes with a recent heartbeat at the coordinator.
+  Fitness coordinator_fitness;
   // Nonzero while nodes that are not in `view` may hold a lease from before a block-server restart.
   uint16_t has_stale_leases = 0;
   // Nonzero from the loss of the previous record until all node slots have been fenced.
   uint8_t has_unfenced_nodes = 0;
-  // Nonzero if the coordinator is about to exit or is slow, so that a successor does not wait for a
-  // timeout.
+  // Nonzero if the coordinator is about to exit, so that a successor does not wait for a timeout.
   uint8_t has_resigned = 0;
   View view;
   // Heartbeat::get_join_token of each node's latest admission. It is durably 0 before the file

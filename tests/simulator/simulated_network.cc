@@ -99,7 +99,7 @@ bool SimulatedNetwork::is_reachable(const std::string& source_host,
 
 Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(SimulatedProcess& process,
                                                                 Endpoint endpoint) {
-  co_await sleep_for(2 * latency_.draw(simulator_.get_random()));
+  co_await sleep_for(2 * draw_latency(process.get_host(), endpoint.host));
   while (!is_reachable(process.get_host(), endpoint.host) ||
          !is_reachable(endpoint.host, process.get_host())) {
     co_await sleep_for(kConnectRetransmitInterval);
@@ -206,6 +206,14 @@ void SimulatedNetwork::transmit_send_buffer(const SocketPointer& socket) {
   transmit_segment(peer, std::move(bytes));
 }
 
+Duration SimulatedNetwork::draw_latency(const std::string& source_host,
+                                        const std::string& destination_host) {
+  const Duration latency = latency_.draw(simulator_.get_random());
+  const auto delay = link_delays_.empty() ? link_delays_.end()
+                                          : link_delays_.find({source_host, destination_host});
+  return delay == link_delays_.end() ? latency : latency + delay->second;
+}
+
 Duration SimulatedNetwork::enqueue_segment(const std::string& host) {
   const auto found = host_queues_.find(host);
   if (found == host_queues_.end()) {
@@ -218,7 +226,7 @@ Duration SimulatedNetwork::enqueue_segment(const std::string& host) {
 }
 
 void SimulatedNetwork::transmit_segment(const SocketPointer& destination, Bytes segment) {
-  const Duration latency = latency_.draw(simulator_.get_random()) +
+  const Duration latency = draw_latency(destination->peer_host, destination->process->get_host()) +
                            enqueue_segment(destination->peer_host) +
                            enqueue_segment(destination->process->get_host());
   destination->inbound_bytes += segment.size();

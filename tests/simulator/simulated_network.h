@@ -25,6 +25,12 @@ class SimulatedNetwork {
 
   // One-way latency.
   void set_latency(const LatencyDistribution& latency) { latency_ = latency; }
+  // Adds half of `round_trip` to the latency in each direction between two hosts.
+  void set_link_delay(const std::string& first_host, const std::string& second_host,
+                      Duration round_trip) {
+    link_delays_[{first_host, second_host}] = round_trip / 2;
+    link_delays_[{second_host, first_host}] = round_trip / 2;
+  }
   // The segments that `host` sends and receives share one queue, in which each takes
   // `segment_time`.
   void set_segment_time(const std::string& host, Duration segment_time) {
@@ -70,6 +76,7 @@ class SimulatedNetwork {
   void disconnect_process(SimulatedProcess& process, bool is_host_powered_off);
 
   bool is_reachable(const std::string& source_host, const std::string& destination_host) const;
+  Duration draw_latency(const std::string& source_host, const std::string& destination_host);
   void transmit_send_buffers();
   void transmit_send_buffer(const SocketPointer& socket);
   // Returns the time from now until the segment leaves the queue of `host`.
@@ -82,6 +89,7 @@ class SimulatedNetwork {
 
   Simulator& simulator_;
   LatencyDistribution latency_;
+  std::map<std::pair<std::string, std::string>, Duration> link_delays_;
   std::map<std::string, HostQueue> host_queues_;
   std::set<std::pair<std::string, std::string>> partitions_;
   std::set<std::string> isolated_hosts_;

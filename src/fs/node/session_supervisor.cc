@@ -232,6 +232,8 @@ void SessionSupervisor::start_membership_client() {
   node_.membership = MembershipClient::create(
       network_, options.cluster, options.node_id, replay_journals,
       std::bind_front(&SessionSupervisor::restore_journal, this), node_.incarnation);
+  node_.membership->set_array_probe(
+      [this] { return session_ ? session_->device->get_round_trip() : Duration::max(); });
   if (RestartRecorder* const recorder = options.restart_recorder) {
     const uint64_t volume_id = node_.superblock.volume_id;
     const uint64_t incarnation = node_.incarnation;

@@ -65,18 +65,6 @@ TEST_P(SilentNodeTest, SuccessorHonorsALeaseThatWasGrantedAfterASilence) {
   EXPECT_TRUE(wait_for_recovery(3s));
 }
 
-TEST_P(SilentNodeTest, NodeThatRunsOnlyForMomentsIsRecoveredAsSoonAsADeadOne) {
-  const Duration pause = draw_duration(300ms, 1700ms);
-  const auto& process = cluster.get_node(0).process;
-  process->pause();
-  for (Duration stall{}; !wait_for_recovery(std::min<Duration>(pause, 2500ms - stall));) {
-    ASSERT_LT(stall += pause, 2500ms);
-    process->resume();
-    cluster.run_for(1ms);
-    process->pause();
-  }
-}
-
 TEST_P(SilentNodeTest, NodeThatCatchesUpBetweenLongPausesKeepsItsAdmission) {
   const Duration pause = draw_duration(300ms, 1700ms);
   const auto& process = cluster.get_node(0).process;
@@ -92,6 +80,38 @@ TEST_P(SilentNodeTest, NodeThatCatchesUpBetweenLongPausesKeepsItsAdmission) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SilentNodeTest, testing::Range<uint64_t>(1, 9));
+
+// Pauses node 0, and returns the time until it is absent. Runs with one seed are equal up to the
+// first moment for which the node runs.
+Duration measure_recovery(uint64_t seed, bool runs_for_moments) {
+  TestCluster cluster(3, seed);
+  EXPECT_TRUE(cluster.start_all(4));
+  cluster.run_for(cluster.simulator.get_random().draw_duration(500ms, 1s));
+  const Duration pause = cluster.simulator.get_random().draw_duration(300ms, 1700ms);
+  SimulatedProcess& process = *cluster.get_node(0).process;
+  const Duration start_time = cluster.simulator.get_elapsed_time();
+  process.pause();
+  while (!cluster.run_until([&] { return cluster.has_node_state(0, NodeState::kAbsent); }, pause) &&
+         cluster.simulator.get_elapsed_time() - start_time < 10s) {
+    if (runs_for_moments) {
+      process.resume();
+      cluster.run_for(1ms);
+      process.pause();
+    }
+  }
+  return cluster.simulator.get_elapsed_time() - start_time;
+}
+
+TEST(StarvedNodeTest, NodeThatRunsOnlyForMomentsIsRecoveredAsSoonAsADeadOne) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    const Duration dead_node_stall = measure_recovery(seed, /*runs_for_moments=*/false);
+    // A lease, a tick and the replay, by clocks that are 5% slow, and two views.
+    EXPECT_LT(dead_node_stall, 2600ms) << "seed " << seed;
+    // The clocks of two replayers can differ by 10% of the replay's 400 ms.
+    const Duration stall = measure_recovery(seed, /*runs_for_moments=*/true);
+    EXPECT_LT(stall, dead_node_stall + 50ms) << "seed " << seed;
+  }
+}
 
 }  // namespace
 }  // namespace tandemfs

@@ -4,6 +4,8 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/scope_exit.hpp>
+
 #include "block/block_server.h"
 
 namespace tandemfs {
@@ -170,6 +172,8 @@ Task<> TestCluster::run_admission(TestNode& node, Duration lease) {
   if (!device || !co_await (*device)->register_writer(admission)) {
     co_return;
   }
+  node.client->set_array_probe([&] { return (*device)->get_round_trip(); });
+  BOOST_SCOPE_EXIT_ALL(&) { node.client->set_array_probe(Duration::max); };
   while (node.get_view().is_member(admission) &&
          co_await disk.write_marker(**device, node.id, {kDirty, admission})) {
     if (node.should_leave && co_await disk.write_marker(**device, node.id, {kClosed, admission})) {
