@@ -46,7 +46,10 @@ void write_node(Transaction& transaction, const Inode& inode, uint64_t address, 
 // Moves `entries` into a new node and returns the entry that points to it.
 Result<Extent> create_node(Transaction& transaction, Inode& inode, uint64_t depth,
                            Entries entries) {
-  const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kPages));
+  // A write into preallocated blocks, or a punched hole, must not fail while only root's reserve is
+  // free. The mapped blocks, which the reserve does limit, bound the number of nodes.
+  const uint64_t address =
+      TRY(transaction.allocate_unit(ChunkKind::kPages, ReserveAccess::kAnyCaller));
   Extent pointer{.file_block = entries.front().file_block, .address = address};
   ++inode.block_count;
   ++inode.unreported_node_count;

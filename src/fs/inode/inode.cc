@@ -52,6 +52,7 @@ void remove_link(Transaction& transaction, Inode& inode) {
   if (--inode.link_count == 0) {
     transaction.slot_allocator_changes.added_orphan = {inode.get_address(), inode.generation,
                                                        inode.id.is_directory};
+    transaction.slot_allocator_changes.orphan_admission_hash = inode.creation_admission_hash;
   }
   inode.store_page(transaction);
 }

@@ -92,13 +92,16 @@ void return_inode_locks(LockClient& locks, std::span<const Run> runs) {
 
 SlotAllocatorService::SlotAllocatorService(OperationContext& session, SlotAllocator& slot_allocator)
     : session_(session), slot_allocator_(slot_allocator) {
-  slot_allocator.on_orphan_added = [this](size_t page_index, Orphan orphan) {
-    collections_[++last_collection_id_].inode = get_inode_id(orphan);
+  slot_allocator.on_orphan_added = [this](size_t page_index, Orphan orphan,
+                                          uint64_t admission_hash) {
+    Collection& collection = collections_[++last_collection_id_];
+    collection.inode = get_inode_id(orphan);
+    collection.admission_hash = admission_hash;
     scope_.spawn(collect_orphan(last_collection_id_, page_index, orphan));
   };
   for (size_t index = 0; index < slot_allocator.orphans.get_pages().size(); ++index) {
     for (const Orphan& orphan : slot_allocator.orphans.get_pages()[index].items) {
-      slot_allocator.on_orphan_added(index, orphan);
+      slot_allocator.on_orphan_added(index, orphan, /*admission_hash=*/0);
     }
   }
   scope_.spawn(advance_restored_epoch());
@@ -112,6 +115,11 @@ SlotAllocatorService::SlotAllocatorService(OperationContext& session, SlotAlloca
 bool SlotAllocatorService::is_in_grace_period() const {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   return view.is_reclaim_paused == kGracePeriod || restored_epoch_ != view.epoch;
+}
+
+bool SlotAllocatorService::is_younger_than_admissions(const Collection& collection) const {
+  return collection.admission_hash ==
+         session_.node.membership->get_view_tracker().get_admission_hash();
 }
 
 bool SlotAllocatorService::is_reclaim_paused_for(uint8_t reason) const {
@@ -136,9 +144,10 @@ Task<> SlotAllocatorService::wait_for_absent_nodes(Collection& collection) {
 }
 
 Task<> SlotAllocatorService::wait_for_connected_node(Collection& collection) {
-  const InodeFields inode = co_await read_orphan(collection.inode);
-  const ViewTracker& views = session_.node.membership->get_view_tracker();
-  collection.is_pinned = inode.creation_admission_hash != views.get_admission_hash();
+  if (collection.admission_hash == 0) {
+    collection.admission_hash = (co_await read_orphan(collection.inode)).creation_admission_hash;
+  }
+  collection.is_pinned = !is_younger_than_admissions(collection);
   while (collection.is_pinned && is_reclaim_paused_for(kConnectedNode)) {
     collection.attempt_finished.notify_all();
     needs_restored_epoch_.set();
@@ -255,7 +264,9 @@ Task<> SlotAllocatorService::wait_until_unreferenced(Collection& collection) {
   const View& view = session_.node.membership->get_view_tracker().get_view();
   for (uint32_t epoch = 0; epoch != view.epoch;) {
     epoch = view.epoch;
-    co_await wait_as_referenced(wait_for_absent_nodes(collection));
+    if (!is_younger_than_admissions(collection)) {
+      co_await wait_as_referenced(wait_for_absent_nodes(collection));
+    }
     co_await wait_as_referenced(session_.locks->wait_until_sole_holder(resource));
     if (!session_.node.options.optimizations.disables_orphan_batching) {
       has_unreferenced_orphans_.set();
@@ -416,7 +427,7 @@ Task<bool> SlotAllocatorService::wait_for_collection(uint64_t collection_id) {
     if (!has_state(Collection::State::kWaiting)) {
       break;
     }
-    if (is_in_grace_period()) {
+    if (is_in_grace_period() && !is_younger_than_admissions(collections_.at(collection_id))) {
       co_return false;
     }
     co_await collections_.at(collection_id).attempt_finished.wait_for(kOrphanProgressTimeout);

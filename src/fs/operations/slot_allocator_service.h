@@ -36,6 +36,7 @@ class SlotAllocatorService {
     enum class State : uint8_t { kWaiting, kFreeing, kFailed };
 
     InodeId inode;
+    uint64_t admission_hash = 0;  // InodeFields::creation_admission_hash, or 0 if it is unknown.
     State state = State::kWaiting;
     bool is_pinned = false;  // A node that is absent, but connected, may have the inode open.
     WaitQueue attempt_finished;
@@ -49,9 +50,12 @@ class SlotAllocatorService {
   Task<> grow_orphan_table();
   // Whether a node that has lost its locks may be about to restore its references.
   bool is_in_grace_period() const;
+  // Whether no node has been admitted or expelled since the creation of the orphan's inode. Every
+  // node that has it open then holds its lock, so no grace period applies to it.
+  bool is_younger_than_admissions(const Collection& collection) const;
   // Waits for the end of that period, and then for each node that may have the orphan open.
   Task<> wait_for_absent_nodes(Collection& collection);
-  // Returns at once if the orphan is younger than the absence of the node.
+  // Returns after one read if the orphan is younger than the absence of the node.
   Task<> wait_for_connected_node(Collection& collection);
   // Returns early if space is short, or too many orphans wait already.
   Task<> wait_for_overdue_node(InodeId id);
@@ -70,7 +74,7 @@ class SlotAllocatorService {
   void begin_release();
   void end_release();
   // Waits until the orphan is found open or pinned, or an attempt to free it has finished. Returns
-  // false, without waiting, in a grace period.
+  // false, without waiting, if a grace period applies to it.
   Task<bool> wait_for_collection(uint64_t collection_id);
   Task<> wait_for_orphans();
 

@@ -176,7 +176,7 @@ std::optional<size_t> SlotAllocator::find_staged_orphan(InodeId id) const {
 
 void SlotAllocator::abandon_staged_orphan(InodeId id) {
   if (const auto staged = staged_orphans_.extract(id)) {
-    on_orphan_added(staged.mapped(), {get_inode_address(id), id.generation});
+    on_orphan_added(staged.mapped(), {get_inode_address(id), id.generation}, /*admission_hash=*/0);
   }
 }
 
@@ -192,7 +192,7 @@ void SlotAllocator::apply_changes(std::vector<Claim>& claims, const SlotAllocato
     if (changes.is_added_orphan_staged) {
       staged_orphans_[get_inode_id(*changes.added_orphan)] = page_index;
     } else {
-      on_orphan_added(page_index, *changes.added_orphan);
+      on_orphan_added(page_index, *changes.added_orphan, changes.orphan_admission_hash);
     }
   }
   if (changes.removed_orphan) {

@@ -45,6 +45,7 @@ struct SlotAllocatorChanges {
   std::vector<Run> freed;
   std::vector<Run> returned;  // Runs of begin_drain that the bitmaps have taken back.
   std::optional<Orphan> added_orphan;
+  uint64_t orphan_admission_hash = 0;   // Its InodeFields::creation_admission_hash, or 0.
   bool is_added_orphan_staged = false;  // See SlotAllocator::find_staged_orphan.
   std::optional<std::pair<size_t, Orphan>> removed_orphan;  // With its page index.
   std::optional<uint64_t> added_overflow_address;  // Of a new overflow page of the orphan table.
@@ -129,7 +130,7 @@ class SlotAllocator {
                      const PageWriter& write_page, Bytes image_buffer = {});
 
   OrphanTable orphans;
-  std::function<void(size_t page_index, Orphan)> on_orphan_added;
+  std::function<void(size_t page_index, Orphan, uint64_t admission_hash)> on_orphan_added;
   IntrusiveList<ClaimRequest> claim_requests;
   // The available units may be of the reserve for root, so other users must make a request.
   bool has_reserve_units = false;

@@ -74,6 +74,9 @@ enum class InodeUse : uint8_t {
   kUnchecked,  // It does neither.
 };
 
+// Which callers may take a unit from the reserve for root. Background transactions always may.
+enum class ReserveAccess : uint8_t { kRootOnly, kAnyCaller };
+
 // What the layers above record in a transaction. Restarts keep it.
 struct TransactionAnnotations {
   uint64_t written_byte_count = 0;                    // For JournaledChange::byte_count.
@@ -174,14 +177,15 @@ class Transaction : public TransactionAnnotations {
 
   // Ensures that allocate_run can supply `unit_count` units and returns that count. Returns a
   // smaller, positive count if the volume is nearly full or extremely fragmented.
-  Result<uint64_t> claim_units(ChunkKind kind, uint64_t unit_count);
+  Result<uint64_t> claim_units(ChunkKind kind, uint64_t unit_count,
+                               ReserveAccess access = ReserveAccess::kRootOnly);
   bool can_claim_unit(ChunkKind kind) const {
-    return count_unused_units(kind) + count_claimable_units(kind) > 0;
+    return count_unused_units(kind) + count_claimable_units(kind, ReserveAccess::kRootOnly) > 0;
   }
   // Takes consecutive claimed units, at most `max_unit_count`.
   Run allocate_run(ChunkKind kind, uint64_t max_unit_count);
   // Claims and takes one unit, and returns its address.
-  Result<uint64_t> allocate_unit(ChunkKind kind);
+  Result<uint64_t> allocate_unit(ChunkKind kind, ReserveAccess access = ReserveAccess::kRootOnly);
 
   void free_run(Run run) { slot_allocator_changes.freed.push_back(run); }
   // Frees some of the slot allocator's available units of `kind`, and all of them if it can.
@@ -279,13 +283,16 @@ class Transaction : public TransactionAnnotations {
   void depend_on_pages(ResourceId resource_id, const LockCache& cache);
   void cache_image(ResourceId resource_id, uint64_t address, SharedBytes image);
   uint64_t count_unused_units(ChunkKind kind) const;
-  bool may_use_reserve() const { return reported_caller_ == nullptr || reported_caller_->uid == 0; }
-  uint64_t count_claimable_units(ChunkKind kind) const {
-    return slot_allocator_->has_reserve_units && !may_use_reserve()
+  bool may_use_reserve(ReserveAccess access) const {
+    return access == ReserveAccess::kAnyCaller || reported_caller_ == nullptr ||
+           reported_caller_->uid == 0;
+  }
+  uint64_t count_claimable_units(ChunkKind kind, ReserveAccess access) const {
+    return slot_allocator_->has_reserve_units && !may_use_reserve(access)
                ? 0
                : slot_allocator_->get_available_unit_count(kind);
   }
-  Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count);
+  Task<Status> wait_for_claim(ChunkKind kind, uint64_t unit_count, ReserveAccess access);
   bool check_slot_allocator_capacity();
 
   Task<Status> run_preparations();
@@ -322,7 +329,8 @@ class Transaction : public TransactionAnnotations {
   std::vector<BufferedPage> pages_;
   std::vector<DataUpdate> data_;
   std::vector<Bytes> spare_images_;
-  // Claims survive restarts, so that waiting for space makes progress.
+  // Claims survive restarts, so that waiting for space makes progress. They occupy the reservation
+  // page, so a wait for work that may itself claim a unit must use restart_after.
   std::vector<Claim> claims_;
   PerKind<bool> has_short_claim_;
   std::function<Task<Status>()> precondition_;

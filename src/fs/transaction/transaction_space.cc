@@ -92,31 +92,33 @@ uint64_t Transaction::count_unused_units(ChunkKind kind) const {
   return unit_count;
 }
 
-Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count) {
+Result<uint64_t> Transaction::claim_units(ChunkKind kind, uint64_t unit_count,
+                                          ReserveAccess access) {
   const uint64_t unused_count = count_unused_units(kind);
   if (unused_count >= unit_count) {
     return unit_count;
   }
   const uint64_t missing_count = unit_count - unused_count;
-  if (count_claimable_units(kind) >= missing_count) {
+  if (count_claimable_units(kind, access) >= missing_count) {
     slot_allocator_->claim_units(kind, missing_count, claims_);
     return unit_count;
   }
   if (unused_count > 0 && has_short_claim_[kind]) {
     return unused_count;
   }
-  precondition_ = [=, this] { return wait_for_claim(kind, missing_count); };
+  precondition_ = [=, this] { return wait_for_claim(kind, missing_count, access); };
   return make_error(kRestart);
 }
 
-Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
+Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count,
+                                         ReserveAccess access) {
   claim_wait_count.add();
   const uint64_t expected_count = count_unused_units(kind) + unit_count;
   ClaimRequest request{.kind = kind,
                        .unit_count = unit_count,
                        .claims = &claims_,
                        .start_time = get_time(),
-                       .may_use_reserve = may_use_reserve()};
+                       .may_use_reserve = may_use_reserve(access)};
   slot_allocator_->claim_requests.push_back(request);
   slot_allocator_->reservation_changed.notify_all();
   co_await request.completed.wait();
@@ -129,7 +131,7 @@ Task<Status> Transaction::wait_for_claim(ChunkKind kind, uint64_t unit_count) {
     std::ranges::copy_if(claims_, std::back_inserter(data_claims), is_data);
     std::erase_if(claims_, is_data);
     slot_allocator_->release_claims(data_claims);
-    co_return co_await wait_for_claim(kind, unit_count);
+    co_return co_await wait_for_claim(kind, unit_count, access);
   }
   // SpaceManager prefetches only the locks of unclaimed inodes. A later request would keep the
   // directory's locks, and all nodes in their queues, waiting for a round trip.
@@ -154,8 +156,8 @@ Run Transaction::allocate_run(ChunkKind kind, uint64_t max_unit_count) {
   return {address, unit_count, kind};
 }
 
-Result<uint64_t> Transaction::allocate_unit(ChunkKind kind) {
-  TRY(claim_units(kind, 1));
+Result<uint64_t> Transaction::allocate_unit(ChunkKind kind, ReserveAccess access) {
+  TRY(claim_units(kind, 1, access));
   return allocate_run(kind, 1).address;
 }
 
@@ -167,13 +169,14 @@ bool Transaction::check_slot_allocator_capacity() {
   const size_t freed_count = slot_allocator_changes.freed.size();
   CHECK(freed_count <= SlotAllocator::kMaxFreedRunCount);
   if (!slot_allocator_->has_free_queue_capacity(freed_count)) {
+    // The claims stay, since a drain needs none.
     precondition_ = [=, this] { return wait_for_free_queue(*slot_allocator_, freed_count); };
   } else if (const std::optional<Orphan> orphan = slot_allocator_changes.added_orphan;
              orphan && !can_add_orphan(session_, *slot_allocator_, *orphan,
                                        get_guard(get_inode_resource(get_inode_id(*orphan))))) {
-    precondition_ = [=, this] {
-      return wait_for_orphan_table(session_, *slot_allocator_, *orphan);
-    };
+    // The table grows by a claim of its own, so no waiter may keep one.
+    std::ignore = restart_after(
+        [=, this] { return wait_for_orphan_table(session_, *slot_allocator_, *orphan); });
   }
   return !precondition_;
 }

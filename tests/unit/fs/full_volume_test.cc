@@ -53,6 +53,26 @@ TEST_F(RepeatedShortageTest, SpaceOfAnOrphanIsUsableRightAfterItsClose) {
   }
 }
 
+class RootReserveTest : public FileSystemTest {
+ protected:
+  RootReserveTest() : FileSystemTest({.node_count = 1, .disk_bytes = 64 * kMebibyte}) {}
+};
+
+TEST_F(RootReserveTest, UserWritesAllPreallocatedBlocks) {
+  constexpr uint64_t kFileBytes = 4 * kMebibyte;
+  ASSERT_TRUE(set_attributes(0, root, {.mode = 0777}));
+  caller.uid = 5001;
+  const InodeId file = create_file(0, root, "file");
+  const InodeId filler = create_file(0, root, "filler");
+  ASSERT_TRUE(run(0, get_node(0).allocate_range(caller, file, 0, 0, kFileBytes)));
+  ASSERT_EQ(get_error(run(0, get_node(0).allocate_range(caller, filler, 0, 0, kGibibyte))), ENOSPC);
+  for (uint64_t offset = 0; offset < kFileBytes; offset += 2 * kBlockBytes) {
+    ASSERT_TRUE(write(0, file, offset, "data")) << "offset " << offset;
+  }
+  EXPECT_EQ(get_error(write(0, file, kFileBytes, "data")), ENOSPC);
+  EXPECT_EQ(get_error(create(0, root, "directory", S_IFDIR | 0755)), ENOSPC);
+}
+
 class FullOrphanTableTest : public FileSystemTest {
  protected:
   FullOrphanTableTest()

@@ -91,5 +91,66 @@ TEST_P(OrphanOverflowTest, RepairRebuildsABrokenChain) {
   EXPECT_EQ(report.check.orphan_count, files.size());
 }
 
+class ReplacementTest : public FaultInjectionTest {
+ protected:
+  ReplacementTest()
+      : FaultInjectionTest({.node_count = 3, .format = {.journal_bytes = 256 * kKibibyte}}) {}
+
+  Task<Status> put_file(std::string name) {
+    const PutRequest request{root, name, 0644};
+    CO_TRY(co_await get_node(0).put(caller, request, {}));
+    co_return Status();
+  }
+
+  // Returns within the grace period of the node.
+  void crash_machine(uint32_t node) {
+    expect_faults();
+    cluster.kill_process({Role::kNode, node}, KillMode::kHost);
+    simulator.run_for(3s);
+  }
+};
+
+TEST_F(ReplacementTest, PutsThatWaitForTheTableDoNotPreventItsGrowth) {
+  const size_t file_count =
+      3 * cluster.get_superblock().get_orphan_table_page_count() * OrphanPage::kCapacity;
+  for (size_t index = 0; index < file_count; ++index) {
+    create_file(1, root, std::to_string(index));
+  }
+  const uint64_t wait_count = get_counter("fs.waits_for_orphan_table");
+  std::vector<int> errors;
+  const auto replace_file = [&](size_t index) -> Task<> {
+    errors.push_back(get_error(co_await put_file(std::to_string(index))));
+  };
+  const Duration start_time = simulator.get_elapsed_time();
+  for (size_t index = 0; index < file_count; ++index) {
+    cluster.spawn_client(0, replace_file(index));
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return errors.size() == file_count; }, 1h));
+  EXPECT_GT(get_counter("fs.waits_for_orphan_table"), wait_count);
+  EXPECT_EQ(std::ranges::count(errors, 0), file_count);
+  EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1ms, 3000);
+}
+
+TEST_F(ReplacementTest, GracePeriodKeepsOnlyFilesThatAreOlderThanTheFailure) {
+  ASSERT_TRUE(run(0, put_file("name")));
+  crash_machine(2);
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(run(0, put_file("name")));
+  }
+  simulator.run_for(2s);
+  EXPECT_EQ(check_crash_image().orphan_count, 1U);
+}
+
+TEST_F(ReplacementTest, FileThatIsYoungerThanOneFailureSurvivesTheFailureOfItsHolder) {
+  crash_machine(2);
+  const InodeId file = create_file(1, root, "name", "content");
+  ASSERT_TRUE(run(0, put_file("name")));
+  simulator.get_network().isolate("node1");
+  simulator.run_for(8s);
+  end_isolation();
+  simulator.run_for(20s);
+  EXPECT_EQ(read(1, file), "content");
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -1,0 +1,15 @@
+# 629: puts that wait for the orphan table prevent its growth
+
+**Found by** an independent tester of the documented limits.
+
+**Symptom.** After 15,100 replacements of files that were open on another node, puts gave ENOSPC on an almost empty volume, and the node's creates hung.
+
+**Cause.** A put claims an inode and adds an orphan in one transaction. It kept the claim while it waited for the table. 48 such claims are the inodes' whole share of the reservation page, and
+an overflow page of the table is allocated like an inode.
+
+**Fix.** That wait releases the transaction's claims, as those of the upper layers do. Four waits keep theirs. The drain of the free queue and the backing of the journal claim nothing. The holder of a lock
+releases it before it waits for space. The reservation manager takes the claims of its own waiters back when they block the first.
+
+**Test.** `ReplacementTest.PutsThatWaitForTheTableDoNotPreventItsGrowth`. Without the fix, only 492 of its puts succeeded, in 81 s of simulated time.
+
+**Cost.** A put that has waited claims its units again.
