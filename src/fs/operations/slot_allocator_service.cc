@@ -12,6 +12,7 @@
 #include "fs/inode/extent_tree.h"
 #include "fs/inode/xattr_store.h"
 #include "fs/operations/context.h"
+#include "journal/batch_io.h"
 
 namespace tandemfs {
 namespace {
@@ -39,6 +40,7 @@ constexpr Duration kDereferenceTimeout = milliseconds(100);
 constexpr Duration kOrphanProgressTimeout = milliseconds(150);
 // Keeps the broadcasts of all slot allocators below a shard's limit.
 constexpr size_t kMaxConcurrentQueryCount = 128;
+constexpr size_t kMaxConcurrentGrowthCount = 256;
 // Bounds the memory that an overdue node can occupy on each other node. The earliest orphans stay.
 constexpr size_t kMaxRetainedOrphanCount = 32768;
 
@@ -235,18 +237,28 @@ Task<> SlotAllocatorService::wait_as_referenced(Task<T> wait) {
   --slot_allocator_.orphans.referenced_count;
 }
 
+// The claim of each page queues behind those of all callers, so a table that stays too small gets
+// twice as many pages in each round.
 Task<> SlotAllocatorService::grow_orphan_table() {
-  const auto body = [](Transaction& transaction) -> Status {
-    const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kInodes));
-    transaction.slot_allocator_changes.added_overflow_address = address;
+  const auto needs_growth = [this] { return slot_allocator_.orphans.needs_growth(); };
+  const auto body = [&](Transaction& transaction) -> Status {
+    if (needs_growth()) {
+      const uint64_t address = TRY(transaction.allocate_unit(ChunkKind::kInodes));
+      transaction.slot_allocator_changes.added_overflow_address = address;
+      transaction.require_at_commit(needs_growth);
+      transaction.run_after_commit([] { overflow_page_count.add(); });
+    }
     return {};
   };
-  for (;;) {
-    if (!slot_allocator_.orphans.needs_growth()) {
+  const auto add_page = [&](size_t) { return run_transaction(session_, body); };
+  for (size_t page_count = 1;;) {
+    if (!needs_growth()) {
+      page_count = 1;
       co_await growth_needed_.wait();
-    } else if (co_await run_transaction(session_, body)) {
-      overflow_page_count.add();
+    } else if (co_await run_concurrently(page_count, page_count, add_page)) {
+      page_count = std::min(2 * page_count, kMaxConcurrentGrowthCount);
     } else {
+      page_count = 1;
       co_await sleep_for(kRetryDelay);
     }
   }
