@@ -16,7 +16,11 @@ class ViewTracker {
   void offer_view(const View& view) {
     if (view.is_newer_than(view_)) {
       view_ = view;
-      admission_hash_ = compute_checksum(get_struct_bytes(view.nodes), view.boot_id);
+      auto nodes = view.nodes;
+      for (NodeEntry& node : nodes) {
+        node.retains_file_locks = 0;
+      }
+      admission_hash_ = compute_checksum(get_struct_bytes(nodes), view.boot_id);
       waiters_.notify_all();
     }
   }
