@@ -28,9 +28,11 @@ inline int run_in_child(const std::function<int()>& function) {
 class Caller32 : boost::noncopyable {
  public:
   // The numbers of <asm/unistd_32.h>.
+  static constexpr int kLseek = 19;
   static constexpr int kFtruncate = 93;
   static constexpr int kPread64 = 180;
   static constexpr int kPwrite64 = 181;
+  static constexpr int kGetdents64 = 220;
 
   Caller32()
       : memory_(static_cast<char*>(mmap(nullptr, kSize, PROT_READ | PROT_WRITE | PROT_EXEC,
@@ -59,6 +61,18 @@ class Caller32 : boost::noncopyable {
 
   int truncate_file(int descriptor, uint32_t size) const {
     return run_call(kFtruncate, descriptor, size, 0, 0);
+  }
+
+  // Fills `records` with dirent64 structures, which have the same layout for 64-bit programs.
+  int read_directory(int descriptor, std::string& records) const {
+    const int result = run_call(kGetdents64, descriptor, std::bit_cast<uintptr_t>(get_buffer()),
+                                records.size(), 0);
+    std::copy_n(get_buffer(), records.size(), records.begin());
+    return result;
+  }
+
+  int seek_to_offset(int descriptor, uint32_t offset) const {
+    return run_call(kLseek, descriptor, offset, SEEK_SET, 0);
   }
 
  private:

@@ -28,7 +28,6 @@ namespace {
 Counter resumed_scan_count("fs.listings_resumed");
 Counter scan_count("fs.listing_scans");
 
-constexpr uint64_t kFirstNameCookie = 3;  // "." and ".." have 1 and 2.
 // A larger directory is not listed in a tight loop.
 constexpr uint64_t kMaxPacedEntryCount = 16384;
 // Each step of the node's other operations waits for this many, which take about 50 us.

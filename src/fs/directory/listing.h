@@ -9,6 +9,8 @@
 
 namespace tandemfs {
 
+inline constexpr uint64_t kFirstNameCookie = 3;  // "." and ".." have 1 and 2.
+
 // A pass over a directory, including "." and "..". It shows each entry that exists throughout
 // the pass once, and exactly one name of each rename within the directory.
 class DirectoryListing {
