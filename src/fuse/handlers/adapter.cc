@@ -19,6 +19,11 @@ Status initialize_connection(MountContext& context, Request& request) {
 }
 
 Task<Status> start_create_handler(FuseAdapter& adapter, Request& request) {
+  auto created_inode = adapter.rename_guard.find_created_inode(request.get_thread_id());
+  adapter.record_end_of_walk(request);
+  if (created_inode) {
+    return open_created_file(adapter, request, std::move(created_inode));
+  }
   return adapter.pending_creates.can_reply_early(request)
              ? adapter.pending_creates.create_file(request)
              : create_and_open(adapter, request);
@@ -36,7 +41,6 @@ HandlerResult start_call_handler(FuseAdapter& adapter, Request& request) {
   adapter.record_end_of_walk(request);
   switch (request.get_opcode()) {
       // clang-format off
-    case FUSE_CREATE:      return start_create_handler(adapter, request);
     case FUSE_MKNOD:       return make_special_file(adapter, request);
     case FUSE_MKDIR:       return make_directory(adapter, request);
     case FUSE_SYMLINK:     return make_symbolic_link(adapter, request);
@@ -114,6 +118,7 @@ HandlerResult FuseAdapter::start_handler(Request& request) {
     case FUSE_GETATTR:    return getattr_handler.serve_getattr(request);
     case FUSE_GETXATTR:   return get_xattr(*this, request);
     case FUSE_READLINK:   return read_link(*this, request);
+    case FUSE_CREATE:     return start_create_handler(*this, request);
     case FUSE_UNLINK:     return unlink_file(*this, request);
     case FUSE_RMDIR:      return serve_rmdir(*this, request);
     case FUSE_RENAME:

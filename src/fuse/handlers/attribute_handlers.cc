@@ -9,6 +9,7 @@
 #include "fuse/handlers/execution_conflict.h"
 #include "fuse/handlers/file_handlers.h"
 #include "fuse/handlers/killed_caller.h"
+#include "fuse/handlers/restarted_create.h"
 #include "fuse/nodes/node_opener.h"
 #include "fuse/process/thread_files.h"
 #include "fuse/protocol/conversions.h"
@@ -76,6 +77,9 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
   const pid_t thread_id = request.get_thread_id();
   const KernelNode& kernel_node = context_.nodes.get_node(node);
   context_.walk_barrier.leave_directory(thread_id);
+  if (context_.rename_guard.has_restarted_create(thread_id)) {
+    co_await inspect_permission_check(context_, thread_id);
+  }
   if (listing_barrier_.is_closed(node)) {
     co_await listing_barrier_.delay_rename(thread_id, node);
   }

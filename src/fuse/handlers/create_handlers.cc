@@ -1,12 +1,10 @@
 #include "fuse/handlers/create_handlers.h"
 
-#include <linux/capability.h>
-
 #include "base/counter.h"
-#include "fs/inode/permissions.h"
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/entry_replies.h"
 #include "fuse/handlers/file_handlers.h"
+#include "fuse/handlers/restarted_create.h"
 
 namespace tandemfs {
 namespace {
@@ -17,13 +15,6 @@ Counter restarted_create_count("fuse.restarted_creates");
 // time, so equal times show that O_TRUNC has no modification time to update either.
 bool is_new_empty_file(const Attributes& file) {
   return file.size == 0 && file.modification_time_ns == file.change_time_ns;
-}
-
-// The kernel applies the mode of a new file to its creator, unless a CREATE has returned the file.
-bool can_reopen_new_file(const Credentials& caller, uint32_t mode, int open_flags) {
-  const uint32_t required_bits = S_IWUSR | ((open_flags & O_ACCMODE) != O_WRONLY ? S_IRUSR : 0);
-  return (mode & ~caller.umask & required_bits) == required_bits ||
-         find_root_capability(caller, CAP_DAC_OVERRIDE).value_or(false);
 }
 
 Task<Status> create_inode(MountContext& context, Request& request, std::string_view name,
@@ -40,15 +31,12 @@ Task<Status> create_inode(MountContext& context, Request& request, std::string_v
 Task<Result<Attributes>> open_or_create(MountContext& context, const Credentials& caller,
                                         EntryName entry, uint32_t mode, int open_flags) {
   const InodeId directory = context.get_inode(entry.parent);
-  const auto thread_id = static_cast<pid_t>(caller.thread_id);
   Result<Attributes> existing = make_error(ENOENT);
-  bool is_truncation_pending = false;
   for (int error = EEXIST; error == EEXIST && !existing && existing.error().code == ENOENT;) {
     Result<Attributes> result = co_await context.file_system.open_or_create(
         caller, directory, entry.name, mode, open_flags & ~O_TRUNC);
     if (result && (open_flags & O_TRUNC) != 0 && !is_new_empty_file(*result)) {
       existing = result;
-      is_truncation_pending = true;
       break;
     }
     error = result ? 0 : result.error().code;
@@ -57,19 +45,24 @@ Task<Result<Attributes>> open_or_create(MountContext& context, const Credentials
     }
     existing = co_await context.file_system.lookup(caller, directory, entry.name);
   }
+  if (existing) {
+    context.file_system.drop_references(existing->id, 1);
+  }
   // A file has appeared since the kernel's lookup, which only the kernel can follow, open, check
   // or permit to be truncated. ESTALE makes it walk the path again.
   restarted_create_count.add();
-  context.rename_guard.record_restart(thread_id);
-  if (existing && S_ISLNK(existing->mode) && (open_flags & O_NOFOLLOW) == 0) {
-    context.rename_guard.record_restarted_create(thread_id, entry, existing->id);
-  } else if (existing) {
-    context.file_system.drop_references(existing->id, 1);
-  }
-  if (is_truncation_pending && can_reopen_new_file(caller, mode, open_flags)) {
-    co_await context.rename_guard.record_restarted_truncation(caller, entry, mode);
-  }
+  co_await record_restarted_create(context, static_cast<pid_t>(caller.thread_id), entry, mode);
   co_return make_error(ESTALE);
+}
+
+Status reply_to_create(MountContext& context, Request& request, const Attributes& attributes) {
+  const fuse_entry_out reply =
+      add_entry(context, {request.get_node_id(), request.get_name<fuse_create_in>()}, attributes);
+  const auto open_flags = static_cast<int>(request.get_argument<fuse_create_in>().flags);
+  if (!reply_with_created_file(context, request, reply, open_flags)) {
+    forget_lookups(context, reply.nodeid, 1);
+  }
+  return {};
 }
 
 }  // namespace
@@ -86,11 +79,14 @@ Task<Status> create_and_open(MountContext& context, Request& request) {
       is_exclusive ? context.file_system.create(caller, directory, name, {.mode = mode})
                    : open_or_create(context, caller, {parent, name}, mode, open_flags);
   const Attributes attributes = CO_TRY(co_await operation);
-  const fuse_entry_out reply = add_entry(context, {parent, name}, attributes);
-  if (!reply_with_created_file(context, request, reply, open_flags)) {
-    forget_lookups(context, reply.nodeid, 1);
-  }
-  co_return {};
+  co_return reply_to_create(context, request, attributes);
+}
+
+Task<Status> open_created_file(MountContext& context, Request& request,
+                               std::shared_ptr<const InodeId> inode) {
+  const Attributes attributes = CO_TRY(co_await context.file_system.get_attributes(*inode));
+  context.file_system.add_reference(*inode);
+  co_return reply_to_create(context, request, attributes);
 }
 
 Task<Status> link_inode(MountContext& context, Request& request) {

@@ -2,6 +2,7 @@
 
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/entry_replies.h"
+#include "fuse/handlers/restarted_create.h"
 
 namespace tandemfs {
 namespace {
@@ -60,18 +61,6 @@ Task<Status> LookupHandler::serve_lookup(Request& request) {
   co_return status;
 }
 
-Task<Result<Attributes>> LookupHandler::look_up_restarted_create(const Credentials& caller,
-                                                                 EntryName entry) {
-  if (const auto inode = context_.rename_guard.find_inode_of_restarted_create(
-          static_cast<pid_t>(caller.thread_id))) {
-    const Attributes attributes = CO_TRY(co_await context_.file_system.get_inode_fields(*inode));
-    context_.file_system.add_reference(*inode);
-    co_return attributes;
-  }
-  co_return co_await context_.rename_guard.create_for_restarted_truncation(
-      caller, context_.get_inode(entry.parent), entry.name);
-}
-
 Task<Status> LookupHandler::look_up_entry(Request& request, Credentials& caller, EntryName entry,
                                           NodeTable::Clock::time_point start_time) {
   const pid_t thread_id = request.get_thread_id();
@@ -86,12 +75,9 @@ Task<Status> LookupHandler::look_up_entry(Request& request, Credentials& caller,
   const NodeId hashed_directory = context_.nodes.find_hashed_directory(entry);
   Result<Attributes> attributes = co_await context_.file_system.lookup(
       caller, context_.get_inode(entry.parent), entry.name, Confirmation::kInherited);
-  if (!attributes && context_.rename_guard.has_restarted_create(thread_id)) {
-    if (attributes.error().code == ENOENT) {
-      attributes = co_await look_up_restarted_create(caller, entry);
-    } else {
-      context_.rename_guard.find_inode_of_restarted_create(thread_id);  // Ends an outdated one.
-    }
+  if (!attributes && attributes.error().code == ENOENT &&
+      context_.rename_guard.has_restarted_create(thread_id)) {
+    attributes = co_await create_for_restarted_call(context_, caller, entry);
   }
   if (!attributes) {
     CO_TRY(co_await context_.rename_guard.check_lookup(thread_id, std::nullopt));

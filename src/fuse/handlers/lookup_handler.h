@@ -14,8 +14,6 @@ class LookupHandler {
   Task<Status> serve_lookup(Request& request);
 
  private:
-  // For a name that is absent. Adds a reference to the inode that it returns.
-  Task<Result<Attributes>> look_up_restarted_create(const Credentials& caller, EntryName entry);
   // These two reply if and only if they succeed, and the second then takes over the reference that
   // came with `attributes`.
   Task<Status> look_up_entry(Request& request, Credentials& caller, EntryName entry,

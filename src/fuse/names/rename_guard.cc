@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "base/checksum.h"
 #include "base/counter.h"
 #include "fuse/names/deferred_lookup_error.h"
 #include "fuse/names/unreferenced_lookup.h"
@@ -14,9 +13,6 @@
 namespace tandemfs {
 namespace {
 
-constexpr Duration kRestartedCreateLifetime = std::chrono::seconds(10);
-// One without the parent's i_rwsem, and one with it.
-constexpr int kMaxCreateLookupCount = 2;
 constexpr int kMaxSnapshotAttemptCount = 1000;
 // From the use of a cached entry to the next lookup, if the call's earlier requests are unknown.
 constexpr Duration kMaxFirstLookupDelay = std::chrono::seconds(2);
@@ -25,16 +21,6 @@ Counter renewed_directory_count("fuse.renewed_directories");
 Counter hidden_target_count("fuse.hidden_rename_targets");
 Counter inspected_lookup_count("fuse.inspected_file_lookups");
 Counter restarted_lookup_count("fuse.restarted_lookups");
-
-// `text` is the content of /proc/TID/syscall. Returns 0 for a running thread.
-uint64_t hash_registers(std::string_view text) {
-  return text == kRunningThreadText ? 0 : compute_checksum(as_byte_span(text), 0);
-}
-
-// The arguments are results of hash_registers.
-bool may_be_same_call(uint64_t first, uint64_t second) {
-  return first == second || first == 0 || second == 0;
-}
 
 // Whether the thread's lookup of `name`, in `call`, may be of a rename's target.
 Task<bool> may_be_target_lookup(pid_t thread_id, const SystemCall& call, std::string_view name) {
@@ -55,10 +41,10 @@ const CallState* RenameGuard::find_call_state(pid_t thread_id) const {
 }
 
 void RenameGuard::restore_call_state(pid_t thread_id, const CallState& state) {
-  History& history = histories_[thread_id] = {state};
+  histories_[thread_id] = {state};
   lookup_count_ = std::max(lookup_count_, state.current.number);
   if (state.restarted_create.inode) {
-    set_created_inode(history, *state.restarted_create.inode);
+    set_created_inode(thread_id, *state.restarted_create.inode);
   }
 }
 
@@ -88,6 +74,7 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
   const bool has_request = history.request_time != CoarseClock::time_point();
   const auto request_time = has_request ? history.request_time : now - kMaxFirstLookupDelay;
   history.deferred_error = {};
+  history.release_created_inode();
   // The kernel repeats a failed revalidation as a fresh lookup within the same call.
   const bool is_adjacent = std::exchange(history.checked_directory, 0) == 0;
   history.is_repeated = is_adjacent && entry == history.current.get_entry_name();
@@ -105,13 +92,6 @@ Status RenameGuard::begin_lookup(pid_t thread_id, EntryName entry) {
     history.second_previous_node = history.previous.node;
     history.previous = history.current;
     history.current.set_entry_name(entry);
-    if (RestartedCreate& create = history.restarted_create; create.entry_hash) {
-      const bool is_created_entry = create.entry_hash == hash_value(entry);
-      create.lookup_count += is_created_entry ? 1 : 0;
-      if (create.lookup_count > (is_created_entry ? kMaxCreateLookupCount : 0)) {
-        history.end_restarted_create();
-      }
-    }
   }
   history.current.node = 0;
   history.current.number = ++lookup_count_;
@@ -134,9 +114,6 @@ void RenameGuard::record_reply(pid_t thread_id, NodeId node, const Attributes& a
     current.inode = attributes.id;
     current.mode = attributes.mode;
     current.change_time_ns = attributes.change_time_ns;
-    if (found->second.restarted_create.lookup_count != 0 && attributes.id.is_directory) {
-      found->second.end_restarted_create();
-    }
   }
 }
 
@@ -149,7 +126,8 @@ void RenameGuard::record_restart(pid_t thread_id, NodeId target_parent) {
   }
 }
 
-void RenameGuard::set_created_inode(History& history, InodeId inode) {
+void RenameGuard::set_created_inode(pid_t thread_id, InodeId inode) {
+  History& history = histories_[thread_id];
   const auto drop_reference = [&file_system = file_system_](const InodeId* referenced) {
     file_system.drop_references(*std::unique_ptr<const InodeId>(referenced), 1);
   };
@@ -157,77 +135,14 @@ void RenameGuard::set_created_inode(History& history, InodeId inode) {
   history.reference = {std::make_unique<InodeId>(inode).release(), drop_reference};
 }
 
-void RenameGuard::record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode) {
-  History& history = histories_[thread_id];
-  history.restarted_create = {
-      .entry_hash = hash_value(entry),
-      .register_hash = hash_registers(read_thread_file(thread_id, "syscall")),
-      .expiry = get_time() + kRestartedCreateLifetime};
-  set_created_inode(history, inode);
-}
-
-Task<> RenameGuard::record_restarted_truncation(const Credentials& caller, EntryName entry,
-                                                uint32_t mode) {
-  const auto thread_id = static_cast<pid_t>(caller.thread_id);
-  const std::string registers = co_await wait_for_system_call_text(thread_id);
-  History& history = histories_[thread_id];
-  history.end_restarted_create();
-  history.restarted_create = {.entry_hash = hash_value(entry),
-                              .register_hash = hash_registers(registers),
-                              .expiry = get_time() + kRestartedCreateLifetime,
-                              .mode = mode,
-                              .umask = caller.umask};
-}
-
-Task<Result<Attributes>> RenameGuard::create_for_restarted_truncation(Credentials caller,
-                                                                      InodeId directory,
-                                                                      std::string_view name) {
-  const auto thread_id = static_cast<pid_t>(caller.thread_id);
-  const RestartedCreate create = histories_[thread_id].restarted_create;
-  if (create.mode == 0 || create.lookup_count == 0) {
-    co_return make_error(ENOENT);
-  }
-  const std::string registers = co_await wait_for_system_call_text(thread_id);
-  if (hash_registers(registers) != create.register_hash) {
-    co_return make_error(ENOENT);
-  }
-  caller.umask = create.umask;
-  // The kernel checks no write permission for a lookup, and a successor process may repeat one.
-  caller.is_kernel_check_final = nullptr;
-  caller.on_change_journaled = nullptr;
-  Result<Attributes> file = make_error(ENOENT);
-  while (!file && file.error().code == ENOENT) {
-    file = co_await file_system_.create(caller, directory, name, {.mode = create.mode});
-    if (file) {
-      // If this reply fails a revalidation, the fresh lookup must not create a second file.
-      file_system_.add_reference(file->id);
-      set_created_inode(histories_[thread_id], file->id);
-    } else if (file.error().code == EEXIST) {
-      file = co_await file_system_.lookup(caller, directory, name);
-    } else {
-      co_return make_error(ENOENT);  // The CREATE that follows decides.
-    }
-  }
-  co_return file;
-}
-
-std::shared_ptr<const InodeId> RenameGuard::find_inode_of_restarted_create(pid_t thread_id) {
+std::shared_ptr<const InodeId> RenameGuard::find_created_inode(pid_t thread_id) const {
   const auto found = histories_.find(thread_id);
-  if (found == histories_.end()) {
-    return nullptr;
-  }
-  const RestartedCreate& create = found->second.restarted_create;
-  if (create.lookup_count == 0 || get_time() > create.expiry ||
-      !may_be_same_call(create.register_hash,
-                        hash_registers(read_thread_file(thread_id, "syscall")))) {
-    found->second.end_restarted_create();
-  }
-  return found->second.reference;
+  return found != histories_.end() ? found->second.reference : nullptr;
 }
 
 bool RenameGuard::has_restarted_create(pid_t thread_id) const {
   const auto found = histories_.find(thread_id);
-  return found != histories_.end() && found->second.restarted_create.entry_hash;
+  return found != histories_.end() && found->second.restarted_create.mode != 0;
 }
 
 tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
@@ -241,6 +156,7 @@ tl::unexpected<Error> RenameGuard::restart_lookup(pid_t thread_id) {
 void RenameGuard::record_permission_check(pid_t thread_id, NodeId directory) {
   History& history = histories_[thread_id];
   history.checked_directory = directory;
+  history.release_created_inode();
   history.request_time = CoarseClock::now();
 }
 
@@ -272,12 +188,12 @@ bool RenameGuard::is_replaced_by_cache(const Lookup& lookup) const {
 // The lookups before it were not the call's last two, but a restart remains.
 void RenameGuard::record_symbolic_link(pid_t thread_id) {
   History& history = histories_[thread_id];
+  if (history.restarted_create.entry_hash == hash_value(history.current.get_entry_name())) {
+    // The call is following that link, and may end without a further request.
+    history.restarted_create.expiry = Instant::min();
+  }
   history.current = history.previous = {};
   history.has_symbolic_link = true;
-  if (history.restarted_create.lookup_count != 0) {
-    // The call is following that link, and may end without a further request.
-    history.end_restarted_create();
-  }
 }
 
 RenameGuard::RenameLookups RenameGuard::get_rename_lookups(pid_t thread_id, EntryName source,

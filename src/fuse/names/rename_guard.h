@@ -74,21 +74,15 @@ class RenameGuard {
   // Another request than a lookup has been answered with ESTALE. A RENAME names its target's
   // parent.
   void record_restart(pid_t thread_id, NodeId target_parent = 0);
-  // A CREATE has been answered with ESTALE because `entry` had the symbolic link `inode`. Takes
-  // over one reference.
-  void record_restarted_create(pid_t thread_id, EntryName entry, InodeId inode);
-  // A CREATE with `mode` is about to be answered with ESTALE, because `entry` needs truncation.
-  Task<> record_restarted_truncation(const Credentials& caller, EntryName entry, uint32_t mode);
-  // For a lookup that has found no entry in `directory`. Creates the file if the lookup is of that
-  // call, which cannot be restarted again, and otherwise fails with ENOENT. A later call with equal
-  // registers is indistinguishable, so the file that the CREATE found must never be returned.
-  Task<Result<Attributes>> create_for_restarted_truncation(Credentials caller, InodeId directory,
-                                                           std::string_view name);
-  // For a lookup that has failed. Returns that inode if the lookup is the restarted call's of that
-  // entry. ENOENT would cause a second CREATE, which could not be restarted.
-  std::shared_ptr<const InodeId> find_inode_of_restarted_create(pid_t thread_id);
-  // Whether those two can succeed. Neither need be called otherwise.
+  // The state that handlers/restarted_create.h keeps for the thread.
+  CallState::RestartedCreate& get_restarted_create(pid_t thread_id) {
+    return histories_[thread_id].restarted_create;
+  }
   bool has_restarted_create(pid_t thread_id) const;
+  // Takes over one reference to `inode`, and keeps it until the thread's next request.
+  void set_created_inode(pid_t thread_id, InodeId inode);
+  // Returns null unless the thread's last request was a lookup that has created a file.
+  std::shared_ptr<const InodeId> find_created_inode(pid_t thread_id) const;
   // Follows each GETATTR of a directory.
   void record_permission_check(pid_t thread_id, NodeId directory);
   // Follows each READLINK.
@@ -111,13 +105,12 @@ class RenameGuard {
 
  private:
   using Lookup = CallState::Lookup;
-  using RestartedCreate = CallState::RestartedCreate;
 
   struct History : CallState {
     std::shared_ptr<const InodeId> reference;  // To `restarted_create.inode`.
 
-    void end_restarted_create() {
-      restarted_create = {};
+    void release_created_inode() {
+      restarted_create.inode.reset();
       reference.reset();
     }
   };
@@ -141,8 +134,6 @@ class RenameGuard {
   // Whether the kernel may have used a cached directory instead of the result of `lookup`.
   bool is_replaced_by_cache(const Lookup& lookup) const;
   Task<bool> have_coexisted(const History& history, InodeId inode);
-  // Takes over one reference to `inode`.
-  void set_created_inode(History& history, InodeId inode);
   Task<bool> has_changed(const Lookup& lookup);
   Task<Result<Attributes>> repeat_lookup(const Lookup& lookup);
   Task<Result<bool>> are_lookups_consistent(const History& history, InodeId inode);

@@ -33,16 +33,19 @@ struct CallState {
     }
   };
 
+  // See handlers/restarted_create.h. The call can end without a further request, so this may be of an
+  // earlier call.
   struct RestartedCreate {
-    std::optional<size_t> entry_hash;  // Is set while a create is restarted.
-    std::optional<InodeId> inode;      // Referenced.
-    // A call can fail without a further request, so these limit what counts as the same call.
+    uint32_t mode = 0;           // Of the CREATE. Is 0 unless one has been restarted.
     uint64_t register_hash = 0;  // Of /proc/TID/syscall.
+    // Otherwise a later call with equal registers can have another mode, so that `mode` applies only
+    // to the CREATE's entry, and only until `expiry`.
+    bool is_mode_in_registers = false;
+    size_t entry_hash = 0;
     Instant expiry;
-    int lookup_count = 0;
-    // Of the file that a lookup must create, which becomes `inode`. Otherwise 0.
-    uint32_t mode = 0;
-    uint32_t umask = 0;
+    // The thread's latest GETATTR was the permission check for a creation.
+    bool is_creation_checked = false;
+    std::optional<InodeId> inode;  // That the thread's latest LOOKUP has created. Referenced.
   };
 
   // See names/deferred_lookup_error.h.

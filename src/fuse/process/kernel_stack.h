@@ -24,6 +24,8 @@ class KernelStack {
   bool is_revalidating() const { return has_frame("fuse_dentry_revalidate"); }
   // Whether a GETATTR is that of a permission check.
   bool is_checking_permission() const { return has_frame("fuse_permission"); }
+  // Whether a LOOKUP is for the last component of an open, and for no hashed dentry.
+  bool is_opening() const { return has_frame("fuse_atomic_open"); }
   // Whether the thread is in a rename. The entry points of the system calls and of io_uring all
   // have that word in their names, and are never inlined.
   bool is_renaming() const { return text_.find("rename") != std::string::npos; }

@@ -1,0 +1,127 @@
+// open(O_CREAT) after it has lost a race for its name, which uses up the kernel's only restart.
+
+#include <sys/syscall.h>
+
+#include <barrier>
+#include <thread>
+
+#include "cluster/local_cluster.h"
+
+namespace tandemfs {
+namespace {
+
+using testing::AnyOf;
+
+class RestartedCreateTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    if (geteuid() != 0) {
+      GTEST_SKIP() << "changing the user ID requires root";
+    }
+    ASSERT_EQ(chmod(get_mount(0).c_str(), 0777), 0);
+  }
+
+  // For 5 s, an ordinary user repeats `open_name` on node 0, and three threads repeat `add_name` on
+  // node 1. Each removes "name" after its call.
+  void race_for_name(const std::function<void()>& open_name,
+                     const std::function<int(const Path&)>& add_name) {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+    run_in_parallel(4, [&](size_t index) {
+      const Path path = get_mount(index == 0 ? 0 : 1) / "name";
+      run_as_user(user, [&] {
+        while (std::chrono::steady_clock::now() < deadline && !HasFailure()) {
+          if (index == 0) {
+            open_name();
+          } else {
+            EXPECT_THAT(get_errno(add_name(path)), AnyOf(0, EEXIST));
+          }
+          EXPECT_THAT(get_errno(unlink(path.c_str())), AnyOf(0, ENOENT));
+        }
+      });
+    });
+  }
+
+  static int make_fifo(const Path& path) { return mkfifo(path.c_str(), 0644); }
+
+  const User user{5001, 6001};
+};
+
+TEST_F(RestartedCreateTest, RecurringFifoGivesNoEstale) {
+  race_for_name([&] { EXPECT_EQ(try_open(get_mount(0) / "name", O_RDWR | O_CREAT), 0); },
+                make_fifo);
+}
+
+// The kernel applies the mode 0444 to the caller unless a CREATE returns the file.
+TEST_F(RestartedCreateTest, CreatorOfAReadOnlyFileMayWriteIt) {
+  const Path source = get_mount(1) / "source";
+  run_as_user(user, [&] { write_file(source, ""); });
+  race_for_name(
+      [&] { EXPECT_EQ(try_open(get_mount(0) / "name", O_WRONLY | O_CREAT | O_TRUNC, 0444), 0); },
+      [&](const Path& path) { return link(source.c_str(), path.c_str()); });
+}
+
+// The second race is for another name than the first.
+TEST_F(RestartedCreateTest, RaceForALinkAndThenForItsTargetGivesNoEstale) {
+  race_for_name([&] { EXPECT_EQ(try_open(get_mount(0) / "link", O_RDWR | O_CREAT), 0); },
+                [](const Path& path) {
+                  const Path link = path.parent_path() / "link";
+                  EXPECT_THAT(get_errno(unlink(link.c_str())), AnyOf(0, ENOENT));
+                  EXPECT_THAT(get_errno(symlink("name", link.c_str())), AnyOf(0, EEXIST));
+                  return make_fifo(path);
+                });
+}
+
+// A round's first open can be restarted, and then fail at "top" without another request. Its second
+// open has the same registers, and another umask.
+TEST_F(RestartedCreateTest, OpenAfterARefusedOneFollowsNoRemovedLink) {
+  constexpr int kRoundCount = 400;
+  const Path top = get_mount(1) / "top";
+  const Path name = top / "directory/name";
+  std::filesystem::create_directories(name.parent_path());
+  ASSERT_EQ(chmod(name.parent_path().c_str(), 0777), 0);
+  Path path = get_mount(0) / "top";
+  for (int count = 0; count < 20; ++count) {
+    path /= ".";  // One more permission check of "top".
+  }
+  path /= "directory/name";
+  std::barrier step(2);
+  const auto open_name = [&] {
+    EXPECT_EQ(unshare(CLONE_FS), 0);
+    for (int count = 0; count < 2 * kRoundCount; ++count) {
+      umask(count % 2 == 0 ? 0 : 077);
+      step.arrive_and_wait();
+      const FileDescriptor file(static_cast<int>(
+          syscall(SYS_openat, AT_FDCWD, path.c_str(), O_WRONLY | O_CREAT, 0666, 0L, 0L)));
+      EXPECT_THAT(file ? 0 : errno, AnyOf(0, count % 2 == 0 ? EACCES : 0));
+      step.arrive_and_wait();
+    }
+  };
+  const auto publish_links = [&] {
+    for (int round = 0; round < kRoundCount; ++round) {
+      step.arrive_and_wait();
+      std::this_thread::sleep_for(std::chrono::microseconds(round % 40 * 50));
+      EXPECT_THAT(get_errno(symlink("/dev/null", name.c_str())), AnyOf(0, EEXIST));
+      EXPECT_EQ(chmod(top.c_str(), 0700), 0);
+      step.arrive_and_wait();
+      EXPECT_EQ(get_errno(unlink(name.c_str())), 0);
+      EXPECT_EQ(chmod(top.c_str(), 0755), 0);
+      step.arrive_and_wait();
+      step.arrive_and_wait();
+      struct stat status{};
+      EXPECT_EQ(get_errno(lstat(name.c_str(), &status)), 0) << "round " << round;
+      EXPECT_EQ(status.st_mode, S_IFREG | 0600);
+      unlink(name.c_str());
+    }
+  };
+  run_in_parallel(2, [&](size_t node) {
+    if (node == 0) {
+      run_as_user(user, open_name);
+    } else {
+      publish_links();
+    }
+  });
+}
+
+}  // namespace
+}  // namespace tandemfs
