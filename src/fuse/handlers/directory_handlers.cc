@@ -34,8 +34,9 @@ Task<Status> DirectoryHandlers::open_directory(Request& request) {
   if (request.try_reply(get_struct_bytes(file))) {
     ++context_.nodes.get_node(node).open_count;
     directory_handles_.emplace(
-        file.fh, std::make_unique<DirectoryHandle>(context_.connection.get_listings(), 
-                     file.fh, context_.file_system.open_listing(inode), /*is_inherited=*/false));
+        file.fh, std::make_unique<DirectoryHandle>(context_.connection.get_listings(), file.fh,
+                                                   context_.file_system.open_listing(inode),
+                                                   /*is_inherited=*/false));
   }
   co_return {};
 }
@@ -58,8 +59,9 @@ Status DirectoryHandlers::release_directory(Request& request) {
 void DirectoryHandlers::restore_handle(const HandleRecord& handle) {
   const KernelNode& node = context_.nodes.get_node(handle.node);
   ++node.open_count;
-  directory_handles_[handle.handle] =
-      std::make_unique<DirectoryHandle>(context_.connection.get_listings(), handle.handle, context_.file_system.open_listing(node.inode), /*is_inherited=*/handle.has_returned_entries);
+  directory_handles_[handle.handle] = std::make_unique<DirectoryHandle>(
+      context_.connection.get_listings(), handle.handle,
+      context_.file_system.open_listing(node.inode), /*is_inherited=*/handle.has_returned_entries);
   next_directory_handle_ = std::max(next_directory_handle_, handle.handle + 1);
 }
 

@@ -33,13 +33,13 @@ struct CallState {
     }
   };
 
-  // See handlers/restarted_create.h. The call can end without a further request, so this may be of an
-  // earlier call.
+  // See handlers/restarted_create.h. The call can end without a further request, so this may be of
+  // an earlier call.
   struct RestartedCreate {
     uint32_t mode = 0;           // Of the CREATE. Is 0 unless one has been restarted.
     uint64_t register_hash = 0;  // Of /proc/TID/syscall.
-    // Otherwise a later call with equal registers can have another mode, so that `mode` applies only
-    // to the CREATE's entry, and only until `expiry`.
+    // Otherwise a later call with equal registers can have another mode, so that `mode` applies
+    // only to the CREATE's entry, and only until `expiry`.
     bool is_mode_in_registers = false;
     size_t entry_hash = 0;
     Instant expiry;
