@@ -13,4 +13,4 @@ checks its ancestry against that node, and needs no restart.
 **Test.** `AttributeCacheTest.RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOnce` gave ESTALE in 9 of 12 runs without the fix. In the others the second attempt preceded the move.
 
 **What remains.** ESTALE is still possible if that move commits between the second attempt's two lookups, if the source has moved again and its dentry has not yet followed,
-or for io_uring, whose descriptor is unknown. None of these was reproduced.
+or for io_uring, whose descriptor is unknown. None of these was reproduced then. See [711](711-restarted-rename-fails-for-outdated-ancestry.md).

@@ -12,6 +12,7 @@
 
 #include "cluster/cached_paths.h"
 #include "cluster/cpu_occupation.h"
+#include "cluster/hidden_callers.h"
 #include "cluster/kernel_directory_lock.h"
 
 namespace tandemfs {
@@ -341,6 +342,9 @@ class CachedPathTest : public ClusterTest {
     return get_errno(fgetxattr(file.get(), "system.posix_acl_access", nullptr, 0));
   }
 
+  // `exchange_names` exchanges "name" in its two directories, and returns 0 or errno.
+  void check_exchange_into_former_descendant(const std::function<int(int, int)>& exchange_names);
+
   Path local;
   Path remote;
 };
@@ -427,7 +431,8 @@ TEST_F(CachedPathTest, RenameSeesTheNewTypeOfASourceThatAnEarlierCallLookedUp) {
 
 // Bug 302. The source, which was cached, is replaced during the first attempt. During the second,
 // the target's parent ceases to be a descendant of the new source. Each of these restarts the call.
-TEST_F(CachedPathTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOnce) {
+void CachedPathTest::check_exchange_into_former_descendant(
+    const std::function<int(int, int)>& exchange_names) {
   create_directories(local / "name");
   create_directories(local / "outer/child/to");
   write_file(local / "outer/child/to/name", "");
@@ -441,9 +446,7 @@ TEST_F(CachedPathTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOn
   cache_directory(local / "name");
   std::optional<KernelDirectoryLock> first_lock(std::in_place, get_path(to));
   std::optional<KernelDirectoryLock> second_lock(std::in_place, unrelated / "locked");
-  auto result = std::async(std::launch::async, [&] {
-    return get_errno(renameat2(from.get(), "name", to.get(), "name", RENAME_EXCHANGE));
-  });
+  auto result = std::async(std::launch::async, exchange_names, from.get(), to.get());
   EXPECT_TRUE(wait_for_thread('D', "rename"));
   // This rename takes the mutex between the two attempts.
   auto blocker = std::async(std::launch::async, [&] {
@@ -470,6 +473,24 @@ TEST_F(CachedPathTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOn
   EXPECT_EQ(blocker.get(), 0);
   EXPECT_EQ(exchange.get(), 0);
   EXPECT_EQ(move.get(), 0);
+}
+
+TEST_F(CachedPathTest, RenameOfAReplacedSourceIntoAFormerDescendantIsRestartedOnce) {
+  check_exchange_into_former_descendant([](int from, int to) {
+    return get_errno(renameat2(from, "name", to, "name", RENAME_EXCHANGE));
+  });
+}
+
+// The node cannot read the descriptors of this call.
+TEST_F(CachedPathTest, RestartedRenameByIoUringIntoAFormerDescendantSucceeds) {
+  if (!is_io_uring_permitted()) {
+    GTEST_SKIP() << "io_uring is not permitted";
+  }
+  check_exchange_into_former_descendant([](int from, int to) {
+    return -run_with_io_uring([&](io_uring_sqe* entry) {
+      io_uring_prep_renameat(entry, from, "name", to, "name", RENAME_EXCHANGE);
+    });
+  });
 }
 
 // Bug 303. A cached source has no lookup, which would have found that the ancestry is outdated.

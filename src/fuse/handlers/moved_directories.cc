@@ -4,6 +4,7 @@
 #include "fuse/handlers/entry_replies.h"
 #include "fuse/names/deferred_lookup_error.h"
 #include "fuse/names/unreferenced_lookup.h"
+#include "fuse/nodes/node_opener.h"
 #include "fuse/process/kernel_stack.h"
 #include "fuse/process/mount_table.h"
 #include "fuse/process/thread_files.h"
@@ -243,10 +244,28 @@ ReadyOrTask<bool> MovedDirectories::needs_private_node(pid_t thread_id, EntryNam
 
 // Another node than the dentry's would detach the mounts on and below it.
 Task<bool> MovedDirectories::confirm_private_node(pid_t thread_id, EntryName entry) {
-  const bool is_removal = co_await context_.rename_guard.is_lookup_for_removal(thread_id);
+  const bool is_needed = co_await context_.rename_guard.is_lookup_for_removal(thread_id) ||
+                         co_await is_source_above_target(thread_id, entry);
   const std::string name(entry.name);
-  co_return is_removal && !has_mount_below(context_, thread_id, entry) &&
+  co_return is_needed && !has_mount_below(context_, thread_id, entry) &&
       !may_have_mount_point(thread_id, {&name, 1});
+}
+
+// Only the directory at which the target's path starts has had no lookup that RenameGuard has
+// checked. It is unknown for io_uring.
+Task<bool> MovedDirectories::is_source_above_target(pid_t thread_id, EntryName entry) {
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  if (!stack || !stack->is_renaming() || stack->is_walking_path() ||
+      context_.rename_guard.is_rename_target(thread_id)) {
+    co_return false;
+  }
+  const SystemCall call = co_await inspect_system_call(thread_id);
+  const NodeId start = find_descriptor_node(thread_id, call.target_directory);
+  const NodeTable& nodes = context_.nodes;
+  co_return std::ranges::any_of(nodes.find_nodes_of_entry(entry), [&](NodeId id) {
+    return call.kind != SystemCall::Kind::kRename ||
+           (call.target.is_relative() && nodes.is_ancestor(id, start));
+  });
 }
 
 void MovedDirectories::record_lookup_result(pid_t thread_id, EntryName entry, InodeId inode,

@@ -27,9 +27,10 @@ class MovedDirectories {
   // For a lookup that has found `directory`. Returns its primary node if that has another name by
   // now and the lookup is a revalidation, in which any other node could unhash it. Else returns 0.
   Task<NodeId> find_moved_primary_node(pid_t thread_id, EntryName entry, InodeId directory);
-  // For a lookup that has found a directory. The kernel treats the looked-up node as removed after
-  // RMDIR or a RENAME onto it, even if the directory has moved away by then. A call that cannot be
-  // restarted again therefore gets a node without a name, which no other lookup returns.
+  // For a lookup that has found a directory. Whether it must return a new node without a name,
+  // which no other lookup returns, because its call cannot be restarted again and the kernel would
+  // - treat the node as removed after RMDIR or a RENAME onto it, even if the directory has moved;
+  // - or fail a rename because the node is an ancestor of the target, even if it has ceased to be.
   ReadyOrTask<bool> needs_private_node(pid_t thread_id, EntryName entry);
   // Precedes the reply to a lookup that arrived at `start_time`. `inode` is empty for an error.
   void record_lookup_result(pid_t thread_id, EntryName entry, InodeId inode,
@@ -43,6 +44,7 @@ class MovedDirectories {
   using DeferredError = CallState::DeferredError;
 
   Task<bool> confirm_private_node(pid_t thread_id, EntryName entry);
+  Task<bool> is_source_above_target(pid_t thread_id, EntryName entry);
   Task<Status> raise_deferred_error(DeferredError error);
   Task<bool> reply_and_defer_error(Request& request, EntryName entry, DeferredError error);
 
