@@ -174,6 +174,7 @@ void restore_node_table(MountContext& context) {
   for (const auto& [node, entry] : context.connection.get_dentry_log().list_former_names()) {
     context.nodes.add_former_name(node, entry);
   }
+  context.move_follower.resume_moves(context.connection.get_dentry_log().get_pending_move());
 }
 
 Task<> restore_calls(MountContext& context) {
@@ -250,8 +251,7 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
     if (S_ISREG(record->mode)) {
       node.kernel_size = {0, INT64_MAX};
     } else if (node.inode.is_directory) {
-      context.move_follower.restore_node(node,
-                                         context.connection.get_dentry_log().get_pending_move());
+      context.move_follower.watch_node(node, /*is_restored=*/true);
       if (record->is_removed) {
         context.entry_cache.record_removed_directory(node.id);
       }

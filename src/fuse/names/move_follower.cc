@@ -78,15 +78,16 @@ void MoveFollower::record_invalidation(NodeId id) {
   schedule_rehash(id, kSlowReplyProcessingTime);
 }
 
-void MoveFollower::restore_node(const KernelNode& node, const PendingLookupMove& move) {
-  watch_node(node, /*is_restored=*/true);
-  if (node.id == move.node && node.moving_thread_id == move.thread_id) {
-    tasks_.spawn_inline(mover_.resume_move(move));
-  } else if (node.moving_thread_id != 0) {
-    tasks_.spawn(wait_for_moving_thread(node.id, node.moving_thread_id));
-  }
-  if (node.needs_rehash) {
-    record_invalidation(node.id);
+void MoveFollower::resume_moves(const PendingLookupMove& move) {
+  for (const KernelNode& node : nodes_.get_all_nodes()) {
+    if (node.id == move.node && node.moving_thread_id == move.thread_id) {
+      tasks_.spawn_inline(mover_.resume_move(move));
+    } else if (node.moving_thread_id != 0) {
+      tasks_.spawn(wait_for_moving_thread(node.id, node.moving_thread_id));
+    }
+    if (node.needs_rehash) {
+      record_invalidation(node.id);
+    }
   }
 }
 

@@ -35,8 +35,9 @@ class MoveFollower {
   // Follows a reply after which the caller may unhash the dentry of `id`, wherever that is by then.
   void record_invalidation(NodeId id);
 
-  // Continues the work of the previous process on the directory `node`. `move` is its last move.
-  void restore_node(const KernelNode& node, const PendingLookupMove& move);
+  // Continues the previous process's moves, of which `move` was the last. Must directly follow the
+  // restoration of the node table, because another mount's announcement can start a move.
+  void resume_moves(const PendingLookupMove& move);
 
   // Precedes the reply to the thread's RENAME that gives the directory `id` another parent.
   void record_local_move(NodeId id, pid_t thread_id);
