@@ -261,11 +261,79 @@ TEST_F(CrashPointTest, LoserOfAClaimFindsNoSource) {
   });
 }
 
+// The first exchange restarts the call, and the second follows a lookup of the restarted call.
+TEST_F(CrashPointTest, RmdirSucceedsAfterTwoExchangesOfItsDirectory) {
+  run_at_each_point([&](size_t index) {
+    const Path base = std::to_string(index);
+    std::vector<FileDescriptor> directories;
+    for (const char* const name : {"victim", "first", "second"}) {
+      create_directories(local / base / name);
+      directories.push_back(open_file(local / base / name, O_PATH));
+    }
+    const FileDescriptor parent = open_file(local / base, O_PATH);
+    const auto remove_during_exchange = [&] {
+      // The kernel takes this lock after the call's lookups, and before it sends RMDIR.
+      std::optional<KernelDirectoryLock> lock(local / base / "victim");
+      auto removal = std::async(std::launch::async, [&] {
+        return get_errno(unlinkat(parent.get(), "victim", AT_REMOVEDIR));
+      });
+      EXPECT_TRUE(wait_for_thread('D', "rmdir"));
+      auto exchange = start_remote_rename(base / "first", base / "victim", RENAME_EXCHANGE);
+      lock.reset();
+      EXPECT_EQ(removal.get(), 0);
+      EXPECT_EQ(exchange.get(), 0);
+    };
+    const auto is_restarted_lookup = [caller = uint32_t{0}](const CrashPoint& point) mutable {
+      caller = point.request.opcode == FUSE_RMDIR ? point.request.pid : caller;
+      return point.kind == Kind::kAfterReply && point.request.opcode == FUSE_LOOKUP &&
+             point.request.pid == caller;
+    };
+    const bool has_crashed =
+        run_with_outage(select_point(is_restarted_lookup, index), remove_during_exchange, [&] {
+          EXPECT_THAT(
+              try_rename(remote / base / "second", remote / base / "victim", RENAME_EXCHANGE),
+              testing::AnyOf(0, ENOENT));
+        });
+    const auto is_usable = [](const FileDescriptor& directory) {
+      return mkdirat(directory.get(), "child", 0755) == 0;
+    };
+    EXPECT_EQ(std::ranges::count_if(directories, is_usable), 2);
+    return has_crashed;
+  });
+}
+
+// The source's outdated dentry makes the kernel look it up twice, and the node is stopped in
+// between. The kernel takes a rename of one node onto itself for a success.
+TEST_F(CrashPointTest, RenameFailsIfItsSourceIsExchangedWithTheDirectoryAtItsTarget) {
+  create_directories(local / "a");
+  create_directories(local / "b/name");
+  write_file(local / "a/name", "");
+  write_file(local / "file", "");
+  const std::array files = {open_file(local / "a/name", O_PATH), open_file(local / "file", O_PATH)};
+  ASSERT_EQ(try_rename(remote / "file", remote / "a/name"), 0);
+  const FileDescriptor source_parent = open_file(local / "a", O_PATH);
+  const FileDescriptor target_parent = open_file(local / "b", O_PATH);
+  std::optional<int> exchange_error;
+  const auto exchange_after_lookup = [&](const CrashPoint& point) {
+    if (point.kind == Kind::kAfterReply && point.request.opcode == FUSE_LOOKUP && !exchange_error) {
+      exchange_error = try_rename(remote / "a/name", remote / "b/name", RENAME_EXCHANGE);
+    }
+    return false;
+  };
+  run_with_crash(exchange_after_lookup, [&] {
+    EXPECT_THAT(get_errno(renameat(source_parent.get(), "name", target_parent.get(), "name")),
+                testing::AnyOf(EISDIR, ENOTDIR));
+  });
+  EXPECT_EQ(exchange_error, 0);
+}
+
 TEST_F(CrashPointTest, RenameOfAFileSucceedsWithACrashAfterEachLookup) {
   write_file(local / "source", "new");
   write_file(local / "target", "old");
-  const auto is_after_lookup = [](const CrashPoint& point) {
-    return point.kind == Kind::kAfterReply && point.request.opcode == FUSE_LOOKUP;
+  std::atomic<uint32_t> caller_id = 0;
+  const auto is_after_lookup = [&](const CrashPoint& point) {
+    return point.kind == Kind::kAfterReply && point.request.opcode == FUSE_LOOKUP &&
+           point.request.pid == caller_id;
   };
   std::future<int> rename;
   int crash_count = 0;
@@ -273,7 +341,10 @@ TEST_F(CrashPointTest, RenameOfAFileSucceedsWithACrashAfterEachLookup) {
     const pid_t process_id = get_node_process_id();
     CrashInjector injector(process_id, is_after_lookup);
     if (!rename.valid()) {
-      rename = std::async(std::launch::async, try_rename, local / "source", local / "target", 0);
+      rename = std::async(std::launch::async, [&] {
+        caller_id = gettid();
+        return try_rename(local / "source", local / "target");
+      });
     }
     ASSERT_TRUE(wait_until(
         [&] { return injector.has_killed() || rename.wait_for(0s) == std::future_status::ready; }));

@@ -116,7 +116,10 @@ Task<Status> LookupHandler::reply_to_lookup(Request& request, EntryName entry,
         CO_TRY(co_await context_.file_system.get_inode_fields(context_.get_inode(id)));
     if (context_.nodes.find_node(id) != nullptr) {
       context_.file_system.drop_references(attributes.id, 1);
-      context_.rename_guard.record_reply(thread_id, id, repeated);
+      // The guard takes a change time for proof that the inode had this name until then.
+      Attributes looked_up = repeated;
+      looked_up.change_time_ns = attributes.id == repeated.id ? attributes.change_time_ns : 0;
+      context_.rename_guard.record_reply(thread_id, id, looked_up);
       reply_with_known_node(context_, request, id, repeated);
       co_return {};
     }
