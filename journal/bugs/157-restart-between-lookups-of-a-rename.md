@@ -11,6 +11,8 @@ knowing of the source's, and the kernel fails the call by itself. The guard's ot
 that is in a rename, and the name exists, it restarts the call with ESTALE. It does not for a directory or mount point that the kernel already
 knows under that name, whose mounts would be detached. That case and the deferred errors are known only from reading, and are listed as leads.
 
+That restart caused [618](618-rename-estale-across-restart.md), whose fix replaces it.
+
 **Test.** `RestartedRenameTest.LoserOfAClaimSeesOneNameAcrossARestart`, the former expected failure, failed 2 of 6 runs on 55789ad, and passed 24 with the fix.
 The original case passed with 13,940 claims.
 

@@ -34,6 +34,8 @@ Each move waits for the mount to follow, which needs the locks that the removal 
 blocked `getdents` calls for the lock of the rename's source, which the kernel takes between its lookups and RENAME, and commits an exchange
 during each. On 8ce94b6 the rename succeeded, and `mkdirat` in the moved directory gave ESTALE in the first round.
 
+[710](710-racing-removal-gives-ebusy.md) has since removed that EBUSY.
+
 ## Test
 
 `MovedDirectoryTest.DirectoryStaysUsableIfItsMoveRacesARemovalOfItsName` saw an empty listing in round 6

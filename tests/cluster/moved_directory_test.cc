@@ -10,6 +10,7 @@
 #include "cluster/cached_paths.h"
 #include "cluster/hidden_callers.h"
 #include "cluster/random_directory_changes.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -97,6 +98,43 @@ TEST_F(MovedDirectoryTest, RemovedDirectoryKeepsItsParentIfACachedSuccessorIsRen
   cache_directory(local / "old/d/inner");
   ASSERT_EQ(try_rename(local / "old/d/inner", local / "new/inner"), 0);
   EXPECT_EQ(get_inode_number(removed, ".."), get_status(remote / "old/d").st_ino);
+}
+
+TEST_F(MovedDirectoryTest, WalksFinishWhileBothMountsKeepMovingTheirDirectories) {
+  using Clock = std::chrono::steady_clock;
+  constexpr size_t kDirectoryCount = 24;
+  const auto get_directory_path = [](size_t index, uint64_t version) {
+    return fmt::format("queue-{}/{}-{}", version % 3, index, version);
+  };
+  for (const char* const name : {"queue-0", "queue-1", "queue-2"}) {
+    create_directories(local / name);
+  }
+  std::vector<FileDescriptor> directories;
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    create_directories(local / get_directory_path(index, 0));
+    directories.push_back(open_file(local / get_directory_path(index, 0), O_PATH));
+    directories.push_back(open_file(remote / get_directory_path(index, 0), O_PATH));
+  }
+  const auto deadline = Clock::now() + std::chrono::seconds(6);
+  std::atomic<bool> has_stalled = false;
+  run_in_parallel(kDirectoryCount + directories.size(), [&](size_t index) {
+    std::mt19937 random(index);
+    for (uint64_t version = 0; Clock::now() < deadline; ++version) {
+      const auto start_time = Clock::now();
+      if (const Path& mount = random() % 2 == 0 ? local : remote; index < kDirectoryCount) {
+        ASSERT_EQ(try_rename(mount / get_directory_path(index, version),
+                             mount / get_directory_path(index, version + 1)),
+                  0);
+      } else {
+        get_inode_number(directories[index - kDirectoryCount], "..");
+        if (Clock::now() - start_time > std::chrono::seconds(3)) {
+          has_stalled = true;
+        }
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      }
+    }
+  });
+  EXPECT_INTERMITTENT_BUG(800, !has_stalled);
 }
 
 TEST_F(MovedDirectoryTest, ParentFollowsAMoveBelowMoreThan4096Directories) {
