@@ -4,6 +4,7 @@
 #include <list>
 
 #include "cluster/local_cluster.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -158,6 +159,23 @@ sys.stdin.read()
   restart_processes();
   EXPECT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
   EXPECT_EQ(reader.wait_for_exit().exit_code, 0);
+}
+
+// The disconnected mount cannot say which description has the lock.
+TEST_F(SurvivingLockHolderTest, NewMountAcceptsOtherUsersOfAFileWithAFlock) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  const Path marker = get_directory() / "ready";
+  Subprocess reader({"sh", "-c",
+                     R"(exec 9<>"$1/lock"; touch "$0"; read line; exec 9>&-; mkdir "$1/valid")",
+                     marker, get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
+  Subprocess holder(
+      {"flock", "--no-fork", get_mount(0) / "lock", "sh", "-c", R"(: >"$0"; exec cat)", marker});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
+  kill_processes({"node-0"});
+  restart_processes();
+  ASSERT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
+  EXPECT_KNOWN_BUG(716, reader.wait_for_exit().exit_code == 0);
 }
 
 // After a restart, the scan for holders runs while the node serves calls.

@@ -1,22 +1,52 @@
 #include "fs/coherence/file_lock_history.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "fs/transaction/context.h"
-#include "lock/node_file_locks.h"
 
 namespace tandemfs {
 namespace {
 
-// Bounds the memory. A collision makes an intact lock count as lost.
-constexpr uint64_t kLockHashMask = (uint64_t{1} << 18) - 1;
+// Bounds the memory. The later half is kept.
+constexpr size_t kMaxUseCount = size_t{1} << 17;
 constexpr size_t kMaxAdmissionCount = size_t{4} * kMaxNodeCount;
 
-uint32_t hash_lock(FileLockKey key, FileLockType type) {
-  return compute_checksum(get_struct_bytes(key), static_cast<uint64_t>(type)) & kLockHashMask;
+// The start of a broadcast of confirm_unused. A FileLock follows for each range.
+struct UsageQueryHeader {
+  uint64_t admission_hash = 0;
+  FileLockKey key;
+};
+
+constexpr size_t kMaxQueryRangeCount =
+    (kMaxBroadcastMessageBytes - sizeof(UsageQueryHeader)) / sizeof(FileLock);
+
+uint64_t hash_admission(Registration admission) {
+  return compute_checksum(get_struct_bytes(admission), 0);
 }
 
-// The highest bit is 0, unlike that of Session's other broadcasts.
-uint64_t hash_admission(Registration admission) {
-  return compute_checksum(get_struct_bytes(admission), 0) >> 1 & ~kLockHashMask;
+FileLockType get_strongest_type(const RangeSet& ranges) {
+  return ranges.has_exclusive_segment() ? FileLockType::kExclusive : FileLockType::kShared;
+}
+
+// The last range of a full query stands for the rest of the file.
+Bytes encode_query(const UsageQueryHeader& header, const RangeSet& ranges) {
+  Bytes query;
+  append_struct(query, header);
+  ByteRange remainder;
+  for (size_t count = 1; const auto segment = ranges.find_segment(remainder, FileLockType::kShared);
+       ++count) {
+    const FileLock lock =
+        count < kMaxQueryRangeCount
+            ? FileLock{.range = segment->range, .type = segment->type}
+            : FileLock{.range = {segment->range.start}, .type = get_strongest_type(ranges)};
+    append_struct(query, lock);
+    remainder.start = lock.range.end;
+    if (remainder.start == remainder.end) {
+      break;
+    }
+  }
+  return query;
 }
 
 }  // namespace
@@ -51,6 +81,7 @@ void FileLockHistory::observe_view(const View& view) {
   ++view_count_;
   if (view.has_expired_file_locks == 0) {
     obsolete_version_ = version;
+    use_view_counts_.clear();
   }
   for (uint32_t slot = 0; slot < kMaxNodeCount; ++slot) {
     if (const NodeEntry entry = view.nodes[slot]; entry.state == NodeState::kActive) {
@@ -67,15 +98,26 @@ void FileLockHistory::observe_view(const View& view) {
 }
 
 void FileLockHistory::record_success(const View& view, const FileLockMessage& request) {
-  if (request.lock.type == FileLockType::kUnlocked ||
+  if (view.has_expired_file_locks == 0 || request.lock.type == FileLockType::kUnlocked ||
       request.operation == FileLockOperation::kPropose) {
     return;
   }
   observe_view(view);
-  conflict_view_counts_[hash_lock(request.key, FileLockType::kExclusive)] = view_count_;
-  if (request.lock.type == FileLockType::kExclusive) {
-    conflict_view_counts_[hash_lock(request.key, FileLockType::kShared)] = view_count_;
+  const auto [start, end] = request.lock.range;
+  use_view_counts_[{request.key, 0, start, end, request.lock.type}] = view_count_;
+  if (use_view_counts_.size() > kMaxUseCount) {
+    erase_older_uses();
   }
+}
+
+void FileLockHistory::erase_older_uses() {
+  const auto values = std::views::values(use_view_counts_);
+  std::vector<uint32_t> view_counts(values.begin(), values.end());
+  const auto median = view_counts.begin() + std::ssize(view_counts) / 2;
+  std::ranges::nth_element(view_counts, median);
+  erased_view_count_ = std::max(erased_view_count_, *median);
+  std::erase_if(use_view_counts_,
+                [this](const auto& use) { return use.second <= erased_view_count_; });
 }
 
 void FileLockHistory::set_baseline(const View& view, Registration admission) {
@@ -115,18 +157,18 @@ Task<FileLockHistory::UsageBySlot> FileLockHistory::read_usage(TransactionContex
 }
 
 Task<bool> FileLockHistory::confirm_unused(TransactionContext& session, const UsageBySlot& usage,
-                                           FileLockKey key, FileLockType type) const {
+                                           FileLockKey key, const RangeSet& ranges) const {
   const View& view = session.node.membership->get_view_tracker().get_view();
   if (!baseline_.exists() || view.record_id != baseline_.view.record_id) {
     co_return false;
   }
   for (const auto& [slot, record] : usage) {
-    if (!record.has_conflict(key, type, get_view_version(baseline_.view))) {
+    if (!record.has_conflict(key, get_strongest_type(ranges), get_view_version(baseline_.view))) {
       continue;
     }
-    if (!co_await session.locks->broadcast(
-            SlotAllocator::get_resource(session.superblock, slot),
-            hash_admission(baseline_.admission) | hash_lock(key, type))) {
+    const Bytes query = encode_query({hash_admission(baseline_.admission), key}, ranges);
+    if (!co_await session.locks->broadcast_message(
+            SlotAllocator::get_resource(session.superblock, slot), query)) {
       co_return false;
     }
   }
@@ -134,24 +176,40 @@ Task<bool> FileLockHistory::confirm_unused(TransactionContext& session, const Us
 }
 
 Task<bool> FileLockHistory::handle_query(TransactionContext& session, ResourceId resource,
-                                         uint64_t argument) const {
+                                         Bytes query) const {
+  ByteReader reader(query);
+  const std::optional<UsageQueryHeader> header = reader.read_struct<UsageQueryHeader>();
   // This node may have adopted the slot allocator of another.
-  if (resource != SlotAllocator::get_resource(session.superblock, session.node.options.node_id)) {
+  if (!header ||
+      resource != SlotAllocator::get_resource(session.superblock, session.node.options.node_id)) {
     co_return false;
   }
   // A reply that has found the file free can be in flight. Unlike a grant, it blocks no proposal.
-  for (const FileLockKey key : session.locks->get_file_locks().get_tested_keys()) {
-    if (hash_lock(key, FileLockType::kShared) == (argument & kLockHashMask) ||
-        hash_lock(key, FileLockType::kExclusive) == (argument & kLockHashMask)) {
+  if (session.locks->get_file_locks().get_tested_keys().contains(header->key)) {
+    co_return false;
+  }
+  const auto admission = admission_view_counts_.find(header->admission_hash);
+  if (admission == admission_view_counts_.end() || admission->second < erased_view_count_) {
+    co_return false;
+  }
+  RangeSet ranges;
+  while (const std::optional<FileLock> lock = reader.read_struct<FileLock>()) {
+    if (!is_valid_file_lock(*lock)) {
+      co_return false;
+    }
+    ranges.raise_type(lock->range, lock->type);
+  }
+  for (auto use = use_view_counts_.lower_bound({header->key});
+       use != use_view_counts_.end() && use->first.key == header->key; ++use) {
+    const auto& [request, view_count] = *use;
+    const FileLockType min_type =
+        request.type == FileLockType::kShared ? FileLockType::kExclusive : FileLockType::kShared;
+    if (view_count > admission->second &&
+        ranges.find_segment({request.start, request.end}, min_type)) {
       co_return false;
     }
   }
-  const auto admission = admission_view_counts_.find(argument & ~kLockHashMask);
-  if (admission == admission_view_counts_.end()) {
-    co_return false;
-  }
-  const auto conflict = conflict_view_counts_.find(argument & kLockHashMask);
-  co_return conflict == conflict_view_counts_.end() || conflict->second <= admission->second;
+  co_return true;
 }
 
 }  // namespace tandemfs

@@ -8,12 +8,12 @@
 // - The one on the volume (file_lock_usage.h), which outlives a process. It is complete for a node
 //   from its absence until it reports that it has reclaimed its locks, unless the view record is
 //   lost.
-// - The memory of a process that has seen the admission, which has far fewer collisions.
+// - The memory of a process that has seen the admission, which has the exact files and ranges.
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "fs/coherence/file_lock_usage.h"
+#include "lock/node_file_locks.h"
 #include "membership/view_tracker.h"
 
 namespace tandemfs {
@@ -56,16 +56,16 @@ class FileLockHistory {
   // Reads the record of each other slot that may have had a node since the baseline.
   Task<UsageBySlot> read_usage(TransactionContext& session) const;
   // Whether, from the baseline until the call of read_usage, no other node's request for `key` that
-  // conflicts with `type` has succeeded. It may wait for another node, so the caller needs a
+  // conflicts with `ranges` has succeeded. It may wait for another node, so the caller needs a
   // timeout.
   Task<bool> confirm_unused(TransactionContext& session, const UsageBySlot& usage, FileLockKey key,
-                            FileLockType type) const;
+                            const RangeSet& ranges) const;
   // Answers a broadcast of confirm_unused.
-  Task<bool> handle_query(TransactionContext& session, ResourceId resource,
-                          uint64_t argument) const;
+  Task<bool> handle_query(TransactionContext& session, ResourceId resource, Bytes query) const;
 
  private:
   void observe_view(const View& view);
+  void erase_older_uses();
 
   FileLockBaseline baseline_;
   BaselineHandler on_baseline_change_ = [](const FileLockBaseline& /*baseline*/) {};
@@ -74,8 +74,10 @@ class FileLockHistory {
   uint32_t view_count_ = 0;
   // The last view_count_ with each admission, by hash_admission.
   std::map<uint64_t, uint32_t> admission_view_counts_;
-  // The view_count_ at the last success that conflicts with a lock, by hash_lock.
-  boost::unordered_flat_map<uint32_t, uint32_t> conflict_view_counts_;
+  // The view_count_ at the last success of each request since obsolete_version_. The owner is 0.
+  std::map<FileLockRange, uint32_t> use_view_counts_;
+  // Of the latest use that has been erased for lack of room.
+  uint32_t erased_view_count_ = 0;
 };
 
 }  // namespace tandemfs

@@ -263,11 +263,8 @@ Task<> FileLocks::propose_locks(CoherenceContext& session, std::span<const FileL
   const FileLockHistory& history = session.node.file_lock_history;
   const FileLockHistory::UsageBySlot usage = co_await history.read_usage(session);
   const auto confirm = [&](FileLockOwner owner) -> Task<> {
-    const FileLockType type =
-        get_held_ranges(session, make_unlock_request(owner)).has_exclusive_segment()
-            ? FileLockType::kExclusive
-            : FileLockType::kShared;
-    if (co_await history.confirm_unused(session, usage, owner.get_key(), type)) {
+    const RangeSet& ranges = get_held_ranges(session, make_unlock_request(owner));
+    if (co_await history.confirm_unused(session, usage, owner.get_key(), ranges)) {
       confirmed_proposal_count.add();
       holders_.at(owner).has_unconfirmed_proposal = false;
       store_loss(owner, /*is_lost=*/false);

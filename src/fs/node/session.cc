@@ -14,8 +14,7 @@ namespace {
 Counter handoff_count("fs.dirty_handoffs");
 Counter handoff_flush_count("fs.handoffs_of_uncommitted_pages");
 
-// Arguments of a broadcast. All others but kWriteHomeNotice are of FileLockHistory and
-// SizeSubscriber.
+// Arguments of a broadcast. All others but kWriteHomeNotice are of SizeSubscriber.
 constexpr uint64_t kOpenQuery = UINT64_MAX;
 constexpr uint64_t kShortageNotice = UINT64_MAX - 1;
 constexpr uint64_t kOwnerNotice = UINT64_MAX - 2;
@@ -153,9 +152,6 @@ Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
   if (argument == kWriteHomeNotice) {
     return handle_write_home_notice(*this);
   }
-  if (get_resource_class(resource) == ResourceClass::kSlotAllocator) {
-    return node.file_lock_history.handle_query(*this, resource, argument);
-  }
   if (argument == kEndOfBufferingNotice) {
     return handle_end_of_buffering(resource);
   }
@@ -164,6 +160,12 @@ Task<bool> Session::handle_broadcast(ResourceId resource, uint64_t argument) {
   }
   return argument == kOpenQuery ? is_open_locally(resource)
                                 : SizeSubscriber::handle_broadcast(*this, resource, argument);
+}
+
+Task<bool> Session::handle_broadcast_message(ResourceId resource, Bytes message) {
+  return get_resource_class(resource) == ResourceClass::kSlotAllocator
+             ? node.file_lock_history.handle_query(*this, resource, std::move(message))
+             : name_event_subscriber.handle_message(resource, std::move(message));
 }
 
 // The lock servers can hold the small pages of a million directories, and a node those of a few

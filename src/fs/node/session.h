@@ -39,9 +39,7 @@ class Session final : public OperationContext, LockOwner {
   void request_dereference(ResourceId resource) override { node.request_dereference(resource); }
   void handle_contention(ResourceId resource) override;
   Task<bool> handle_broadcast(ResourceId resource, uint64_t argument) override;
-  Task<bool> handle_broadcast_message(ResourceId resource, Bytes message) override {
-    return name_event_subscriber.handle_message(resource, std::move(message));
-  }
+  Task<bool> handle_broadcast_message(ResourceId resource, Bytes message) override;
   bool is_evicted_value_useful(ResourceId resource, const LockCache& cache) override;
   std::optional<uint64_t> validate_value(ResourceId resource, ByteSpan value) override;
   Task<> wait_until_durable(uint64_t sequence) override;

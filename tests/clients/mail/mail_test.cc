@@ -165,9 +165,9 @@ class MailTest : public ClusterTest {
     check_server_logs(fault);
   }
 
-  // One session adds new messages to the index, and its node is fenced while it syncs the log.
-  // The session loses its lock if `takes_log_lock`.
-  void fence_node_during_index_sync(bool takes_log_lock) {
+  // One session adds new messages to the index, and `fault` hits its node while it syncs the log.
+  // The session loses its lock if `takes_log_lock`, which prolongs a pause.
+  void fence_node_during_index_sync(Fault fault, bool takes_log_lock = false) {
     constexpr size_t kNode = kFirstDovecotNode;
     fault_phases_[kNode] += 2;
     is_session_kill_allowed_ |= takes_log_lock;
@@ -187,13 +187,20 @@ class MailTest : public ClusterTest {
       }
     });
     std::future<void> fence = std::async(std::launch::async, [&] {
-      run_before_index_sync(get_mount(kNode),
-                            [&] { pause_process("node-" + std::to_string(kNode)); });
+      run_before_index_sync(get_mount(kNode), [&] {
+        if (fault == Fault::kPause) {
+          pause_process("node-" + std::to_string(kNode));
+        } else {
+          inject_fault(fault, kNode);
+        }
+      });
       if (takes_log_lock) {
         const Path log = get_mount(0) / "mail" / get_user(0) / "Maildir/dovecot.index.log";
         EXPECT_EQ(lockf(open_file(log, O_RDWR).get(), F_LOCK, 0), 0);
       }
-      resume_node_once_fenced(kNode);
+      if (fault == Fault::kPause) {
+        resume_node_once_fenced(kNode);
+      }
       // The client reconnects. Dovecot removes a dead session's lock file at once only on its host.
       EXPECT_EQ(ImapClient(servers_[kNode].get_port(), get_user(0)).select_inbox(),
                 uid_validities_[0]);
@@ -451,7 +458,14 @@ TEST_F(MailTest, EachMessageIsFetchedOnceWhileNodesArePaused) {
 TEST_F(MailTest, IndexStaysConsistentWhenItsNodeIsFencedDuringASync) {
   exchange_mail(400);  // Enough for Dovecot to write dovecot.index.
   for (uint64_t round = 0; round < select_size(3, 30) && !HasFailure(); ++round) {
-    fence_node_during_index_sync(/*takes_log_lock=*/round % 3 != 0);
+    fence_node_during_index_sync(Fault::kPause, /*takes_log_lock=*/round % 3 != 0);
+  }
+}
+
+TEST_F(MailTest, SessionKeepsItsLockWhenItsNodeProcessIsReplacedDuringASync) {
+  exchange_mail(400);
+  for (uint64_t round = 0; round < select_size(2, 30) && !HasFailure(); ++round) {
+    fence_node_during_index_sync(round % 2 == 0 ? Fault::kReload : Fault::kProcessCrash);
   }
 }
 

@@ -3,6 +3,7 @@
 #include "counters.h"
 #include "file_system_fixture.h"
 #include "fs/coherence/file_locks.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -119,6 +120,12 @@ class ExpiredLockProposalTest : public ExpiredLockTransferTest {
     simulator.run_for(5s);
   }
   void crash_lock_servers() { crash_hosts({{Role::kLockServer, 0}, {Role::kLockServer, 1}}); }
+  void lock_other_files(uint32_t file_count) {
+    for (uint32_t index = 0; index < file_count; ++index) {
+      files.push_back({.number = files[0].number, .generation = files.back().generation + 1});
+      ASSERT_EQ(set_lock(1, files.size() - 1, FileLockType::kExclusive), 0);
+    }
+  }
   void unmount_second_node() {
     cluster.request_unmount(1);
     ASSERT_TRUE(simulator.run_until([&] { return !cluster.find_process({Role::kNode, 1}); }));
@@ -188,12 +195,6 @@ TEST_P(ExpiredLockProposalTest, RecordCostsOneWritePerFileAndNoneAfterTheRejoin)
 
 TEST_P(ExpiredLockProposalTest, FullRecordRestoresNoLockThatWasTaken) {
   lock_and_unlock_on_second_node(kFileCount);
-  const auto lock_other_files = [&](uint32_t file_count) {
-    for (uint32_t index = 0; index < file_count; ++index) {
-      files.push_back({.number = files[0].number, .generation = files.back().generation + 1});
-      ASSERT_EQ(set_lock(1, files.size() - 1, FileLockType::kExclusive), 0);
-    }
-  };
   lock_other_files(10'000);
   crash_hosts({{Role::kNode, 2}});  // Under a later view, each sector is erased.
   lock_other_files(100);
@@ -263,6 +264,27 @@ TEST_P(ExpiredLockProposalTest, ProposalOfAnInterruptedRejoinRestoresNothing) {
   simulator.run_for(3s);
   resume_and_count_lost_locks();
   EXPECT_EQ(get_counter("fs.lost_file_lock_holders") - lost_count, kFileCount);
+}
+
+TEST_P(ExpiredLockProposalTest, LiveNodeThatHasLockedManyOtherFilesCostsNoLock) {
+  lock_other_files(60'000);
+  crash_lock_servers();
+  EXPECT_EQ(resume_and_count_lost_locks(), 0);
+}
+
+TEST_P(ExpiredLockProposalTest, FullMemoryOfALiveNodeRestoresNoLockThatWasTaken) {
+  lock_and_unlock_on_second_node(kFileCount);
+  lock_other_files(140'000);
+  crash_lock_servers();
+  EXPECT_EQ(resume_and_count_lost_locks(), kFileCount);
+}
+
+// The record on the volume has only a hash of each file.
+TEST_P(ExpiredLockProposalTest, EndedNodeThatHasLockedManyOtherFilesCostsNoLock) {
+  lock_other_files(10'000);
+  cluster.kill_process({Role::kNode, 1});
+  crash_lock_servers();
+  EXPECT_KNOWN_BUG(715, resume_and_count_lost_locks() == 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, ExpiredLockProposalTest,

@@ -220,6 +220,34 @@ TEST_F(FileLockSurvivalTest, SuccessorHasExactlyTheRangesOfItsPredecessor) {
   EXPECT_THAT(recorders[0].list_holders(), testing::IsEmpty());
 }
 
+// Node 0 has a shared lock of byte 0, and an exclusive one of each other even byte. The parameters
+// are the byte and the type that another node locks meanwhile, and whether those conflict.
+class OtherRangeTest
+    : public FileLockSurvivalTest,
+      public testing::WithParamInterface<std::tuple<uint64_t, FileLockType, bool>> {};
+
+TEST_P(OtherRangeTest, CrashOfTheLockServersCostsOnlyALockThatConflicted) {
+  const auto [offset, type, is_conflict] = GetParam();
+  for (uint64_t start = 0; start < 1200; start += 2) {  // More ranges than fit in a query.
+    ASSERT_EQ(try_lock(0, start == 0 ? kShared : kExclusive, {start, start + 1}), 0);
+  }
+  get_process(0).pause();
+  wait_for_file_lock_release();
+  ASSERT_EQ(try_lock(1, type, {offset, offset + 1}), 0);
+  ASSERT_EQ(try_lock(1, kUnlocked), 0);
+  crash_lock_servers();
+  simulator.run_for(5s);
+  get_process(0).resume();
+  EXPECT_EQ(try_lock(0, kUnlocked), is_conflict ? EIO : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Uses, OtherRangeTest,
+                         testing::Values(std::tuple(0, kShared, false),
+                                         std::tuple(0, kExclusive, true),
+                                         std::tuple(1, kExclusive, false),
+                                         std::tuple(2, kShared, true),
+                                         std::tuple(1198, kShared, true)));
+
 // The first successor is admitted without the locks, and dies at each step of its rejoin.
 class InterruptedSuccessorTest : public FileLockSurvivalTest,
                                  public testing::WithParamInterface<std::tuple<bool, int>> {};
