@@ -70,7 +70,7 @@ def walk_until_error(index):
             return errno.errorcode[error.errno]
 print(*set(ThreadPoolExecutor(16).map(walk_until_error, range(16))))
 )py";
-  start_cluster({.node_count = 2, .lock_server_count = 1, .lease = kShortLease});
+  start_cluster({.node_count = 2, .lock_server_count = 1});
   const Path file = "a/b/c/mounted/file";
   const Path marker = get_directory() / "walking";
   create_directories((get_mount(0) / file).parent_path());
