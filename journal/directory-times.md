@@ -142,8 +142,8 @@ upgrade lock. The first is granted it before the others ask, so it cannot dismis
 turn of one query. Now whoever finds the work done dismisses the rest.
 
 A change of the mode, owner or extended attributes reads the directory's ctime and exceeds it, and a change of
-the entries exceeds the inode's ctime. A rename of the directory itself still takes the clock's time, which
-POSIX permits: reading its root would add a lock to every move.
+the entries exceeds the inode's ctime. A rename of the directory itself only [keeps a later ctime](bugs/729-directory-times-after-a-wrong-clock.md):
+reading its root to exceed that would add a lock to every move.
 
 A directory that is years ahead needs a way back, so `touch` resets it. Programs touch directories too, and a
 step back can hide one change, so that needs a lead of a day. An explicit mtime is never built on, and no

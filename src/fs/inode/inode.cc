@@ -38,6 +38,11 @@ Attributes Inode::get_attributes() const {
           .parent_number = parent_address / kSectorBytes};
 }
 
+void Inode::advance_change_time() {
+  const int64_t now_ns = get_wall_time_ns();
+  change_time_ns = id.is_directory ? std::max(now_ns, change_time_ns) : now_ns;
+}
+
 void Inode::store_page(Transaction& transaction) const {
   Bytes image = transaction.take_image_buffer();
   append_struct(image, PageHeader{.type = kType});
@@ -48,7 +53,7 @@ void Inode::store_page(Transaction& transaction) const {
 }
 
 void remove_link(Transaction& transaction, Inode& inode) {
-  inode.change_time_ns = get_wall_time_ns();
+  inode.advance_change_time();
   if (--inode.link_count == 0) {
     transaction.slot_allocator_changes.added_orphan = {inode.get_address(), inode.generation,
                                                        inode.id.is_directory};

@@ -16,6 +16,9 @@ struct Inode : InodePage {
 
   void set_flag(uint16_t flag, bool is_set) { flags = is_set ? flags | flag : flags & ~flag; }
 
+  // Sets the ctime to the clock's time, but never lowers that of a directory.
+  void advance_change_time();
+
   // For a directory, omits what is stored in its root page.
   Attributes get_attributes() const;
   void store_page(Transaction& transaction) const;

@@ -87,7 +87,7 @@ Status move_inode(const Credentials& caller, Inode& inode, const Directory& dest
     TRY(check_permission(caller, inode, W_OK));
     inode.parent_address = destination.inode.get_address();
   }
-  inode.change_time_ns = get_wall_time_ns();
+  inode.advance_change_time();
   inode.store_page(transaction);
   return {};
 }

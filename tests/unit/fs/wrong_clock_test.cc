@@ -1,6 +1,7 @@
 // The times of directories and files with one writer at a time, during and after a wrong clock.
 
 #include "file_system_fixture.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -82,6 +83,23 @@ TEST_F(WrongClockTest, ChangesOfAttributesAreVisibleAfterAClockWasAhead) {
   expect_visible_change(&Attributes::change_time_ns, [&] {
     ASSERT_TRUE(run(0, get_node(0).set_xattr(caller, directory, "user.name", "value", 0)));
   });
+}
+
+TEST_F(WrongClockTest, ReaderOfWholeSecondsSeesALaterChangeAfterAClockWasAhead) {
+  run_with_clock_offset(kMonth, [&] { create_entry(); });
+  const int64_t before_ns = read_time_ns();
+  simulator.run_for(1min);
+  create_entry();
+  EXPECT_KNOWN_BUG(729, Duration(read_time_ns()) / 1s != Duration(before_ns) / 1s);
+}
+
+TEST_F(WrongClockTest, RenameAndRemovalDoNotLowerTheChangeTimeOfADirectory) {
+  run_with_clock_offset(kMonth, [&] { ASSERT_TRUE(set_attributes(0, directory, {.mode = 0700})); });
+  const int64_t time_ns = get_attributes(0, directory).change_time_ns;
+  ASSERT_TRUE(rename(0, root, "directory", root, "renamed"));
+  EXPECT_GE(get_attributes(0, directory).change_time_ns, time_ns);
+  ASSERT_TRUE(remove_directory(0, root, "renamed"));
+  EXPECT_GE(get_attributes(0, directory).change_time_ns, time_ns);
 }
 
 TEST_F(WrongClockTest, TouchAdvancesATimeThatIsHoursAhead) {

@@ -1,0 +1,19 @@
+# 729: a directory's times after a clock that was ahead (partly fixed)
+
+**Found by** an [independent check](../checks/format-3-and-marks.md) with wrong clocks.
+
+## A rename lowered the ctime (fixed)
+
+**Cause.** A rename or removal of a directory set its inode's ctime to the clock's time, although a `chmod` under a faster clock had left a later one.
+
+**Fix.** `Inode::advance_change_time` keeps the later of the two for a directory. It needs no further lock: the reported ctime is the later of the inode's and the root page's, so it cannot fall. It does not rise either while it is ahead.
+
+**Test.** `WrongClockTest.RenameAndRemovalDoNotLowerTheChangeTimeOfADirectory`. Before the fix, the rename lowered the ctime by a month.
+
+## The mtime stays in the future (open)
+
+**Symptom.** The mtime then advances by 1 µs for each change, until the clocks reach it or `touch` resets it. A poller that compares whole seconds misses new mail.
+
+**Cause.** The mtime may never go back. [Directory times](../directory-times.md) has the rejected options.
+
+**Test.** `WrongClockTest.ReaderOfWholeSecondsSeesALaterChangeAfterAClockWasAhead` is an expected failure.
