@@ -17,4 +17,5 @@ A round trip of 0.8 s to the lock server has the same effect.
 
 A bound of 3 s needs the coordinator to count a lease from the heartbeat's sending, which it could bound by its own previous reply. That was not built.
 
-**Test.** `StallTest.NodeBehindAVerySlowLinkStallsOthersNoLongerThanADeadOne` is an expected failure, and showed it in 3 of 3 runs. It delays the link and does not limit its rate.
+**Tests.** `ImpairedNodeTest.NodeWithVeryLowBandwidthStallsOthersNoLongerThanADeadOne` and `NodeWithAVeryLongRoundTripStallsOthersNoLongerThanADeadOne` are expected failures in simulated time, so they fail once the bug is gone.
+A path walk takes 5.4 s at 200 kbit/s, and 4.2 s with a round trip of 0.9 s. At 100 kbit/s the node was fenced in time. They replace a test on real mounts, which limited no bandwidth and could only pass or skip.

@@ -1,7 +1,6 @@
 // How long a call waits for another node.
 
 #include "known_bugs/fault_fixture.h"
-#include "known_bugs/known_bug.h"
 #include "known_bugs/tcp_proxy.h"
 
 namespace tandemfs {
@@ -48,22 +47,6 @@ TEST_F(StallTest, NodeBehindASlowLinkStallsOthersNoLongerThanADeadOne) {
   const auto stall = steady_clock::now() - start_time;
   RecordProperty("stall_ms", static_cast<int>(stall / 1ms));
   EXPECT_LE(stall, kMaxStall) << stall / 1ms << " ms";
-}
-
-TEST_F(StallTest, NodeBehindAVerySlowLinkStallsOthersNoLongerThanADeadOne) {
-  start_cluster({.node_count = 1, .lock_server_count = 1});
-  const Endpoint server = read_cluster_config().lock_servers.front();
-  TcpProxy proxy({server.host, 0}, server);
-  start_node(1, {format_lock_servers_flag({proxy.get_endpoint()})});
-  ASSERT_TRUE(wait_for_mount(1));
-  const Path directory = "a/b/c/d/e/f/g/h/i/j/k/l";
-  fs::create_directories(get_mount(1) / directory);
-  proxy.set_delay(400ms);
-  const BackgroundCall call = start_write(get_mount(0) / directory / "file");
-  const bool has_returned_in_time = wait_for_result(call, kMaxStall) != kStillBlocked;
-  proxy.set_delay(0ms);
-  ASSERT_EQ(wait_for_result(call, 60s), 0);
-  EXPECT_INTERMITTENT_BUG(481, has_returned_in_time);
 }
 
 TEST_F(StallTest, StoppingNodeStillFollowsADirectoryMove) {

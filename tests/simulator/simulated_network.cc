@@ -214,21 +214,22 @@ Duration SimulatedNetwork::draw_latency(const std::string& source_host,
   return delay == link_delays_.end() ? latency : latency + delay->second;
 }
 
-Duration SimulatedNetwork::enqueue_segment(const std::string& host) {
+Duration SimulatedNetwork::enqueue_segment(const std::string& host, size_t byte_count) {
   const auto found = host_queues_.find(host);
   if (found == host_queues_.end()) {
     return {};
   }
   HostQueue& queue = found->second;
   const Duration now = simulator_.get_elapsed_time();
-  queue.end_time = std::max(queue.end_time, now) + queue.segment_time;
+  queue.end_time = std::max(queue.end_time, now) + queue.segment_time +
+                   queue.byte_time * static_cast<int64_t>(byte_count);
   return queue.end_time - now + queue.delay;
 }
 
 void SimulatedNetwork::transmit_segment(const SocketPointer& destination, Bytes segment) {
   const Duration latency = draw_latency(destination->peer_host, destination->process->get_host()) +
-                           enqueue_segment(destination->peer_host) +
-                           enqueue_segment(destination->process->get_host());
+                           enqueue_segment(destination->peer_host, segment.size()) +
+                           enqueue_segment(destination->process->get_host(), segment.size());
   destination->inbound_bytes += segment.size();
   destination->inbound.push_back({simulator_.get_elapsed_time() + latency, std::move(segment)});
   simulator_.schedule(latency, [this, destination] { deliver_segments(destination); });

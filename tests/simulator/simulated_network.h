@@ -36,6 +36,10 @@ class SimulatedNetwork {
   void set_segment_time(const std::string& host, Duration segment_time) {
     host_queues_[host].segment_time = segment_time;
   }
+  // Each of their bytes takes `byte_time` more, which limits the host's bandwidth.
+  void set_byte_time(const std::string& host, Duration byte_time) {
+    host_queues_[host].byte_time = byte_time;
+  }
   // Each of those segments also waits this long, as it would behind other traffic.
   void set_queue_delay(const std::string& host, Duration delay) {
     host_queues_[host].delay = delay;
@@ -66,6 +70,7 @@ class SimulatedNetwork {
 
   struct HostQueue {
     Duration segment_time{};
+    Duration byte_time{};
     Duration delay{};
     Duration end_time{};  // Of the last queued segment.
   };
@@ -80,7 +85,7 @@ class SimulatedNetwork {
   void transmit_send_buffers();
   void transmit_send_buffer(const SocketPointer& socket);
   // Returns the time from now until the segment leaves the queue of `host`.
-  Duration enqueue_segment(const std::string& host);
+  Duration enqueue_segment(const std::string& host, size_t byte_count);
   // An empty `segment` is the end of the stream.
   void transmit_segment(const SocketPointer& destination, Bytes segment);
   void deliver_segments(const SocketPointer& destination);

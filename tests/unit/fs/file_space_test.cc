@@ -1,6 +1,7 @@
 #include <linux/falloc.h>
 
 #include "format/inode_pages.h"
+#include "known_bugs/known_bug.h"
 #include "recovery_fixture.h"
 #include "simulation/checker/file_content.h"
 
@@ -129,6 +130,19 @@ TEST_F(FileSpaceTest, PreallocatedBlocksHideOldDataAndAreWritableOnAFullVolume) 
     ASSERT_EQ(write(0, file, offset, content).value().byte_count, content.size());
   }
   EXPECT_TRUE(read_path(1, root, "file") == std::string(kFileBytes, 'x'));
+}
+
+TEST_F(FileSpaceTest, ScatteredWritesIntoPreallocatedBlocksSucceedOnAFullVolume) {
+  constexpr uint64_t kFileBytes = 16 * kMebibyte;
+  const InodeId file = create_file(0, root, "file");
+  ASSERT_TRUE(allocate(0, file, 0, 0, kFileBytes));
+  ASSERT_EQ(get_error(allocate(0, create_file(0, root, "filler"), 0, 0, kGibibyte)), ENOSPC);
+  int error = 0;
+  for (uint64_t offset = 0; offset < kFileBytes && error == 0; offset += 2 * kBlockBytes) {
+    error = get_error(write(0, file, offset, "data"));
+  }
+  ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
+  EXPECT_KNOWN_BUG(731, error == 0);
 }
 
 TEST_F(FileSpaceTest, TruncationAndPunchingFreePreallocatedBlocks) {

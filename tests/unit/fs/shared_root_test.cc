@@ -4,6 +4,7 @@
 
 #include "format/directory_page.h"
 #include "fsck/repair/repair.h"
+#include "known_bugs/known_bug.h"
 #include "recovery_fixture.h"
 
 namespace tandemfs {
@@ -60,6 +61,12 @@ class SharedRootTest : public FaultInjectionTest {
  private:
   uint64_t next_name_ = 0;
 };
+
+TEST_F(SharedRootTest, LinkCountStaysExactWithManySubdirectories) {
+  create_entries(50, S_IFDIR | 0755);
+  const uint32_t link_count = get_attributes(0, directory).link_count;
+  EXPECT_KNOWN_BUG(731, link_count == 2 + 50 * kNodeCount) << link_count;
+}
 
 // An older program would add to the unknown count, and report too few links.
 TEST_F(SharedRootTest, UnknownSubdirectoryCountNeedsItsFeature) {

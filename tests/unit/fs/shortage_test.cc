@@ -1,5 +1,6 @@
 // ENOSPC follows the freeing of every closed orphan, and never costs a rejoining node a file.
 
+#include "known_bugs/known_bug.h"
 #include "recovery_fixture.h"
 
 namespace tandemfs {
@@ -164,6 +165,20 @@ TEST_F(ShortageTest, KeepsTheOpenFileOfANodeThatStaysPaused) {
   drop_reference(1, orphan);
   closed_inode = orphan;
   EXPECT_TRUE(write(0, file, 0, "data"));
+}
+
+TEST_F(ShortageTest, KeepsTheOpenFileOfANodeThatIsPausedAcrossARestartOfAllLockServers) {
+  expect_faults();
+  get_process(1).pause();
+  cluster.kill_process({Role::kLockServer, 0});
+  cluster.kill_process({Role::kLockServer, 1});
+  cluster.start_all_processes();
+  simulator.run_for(60s);
+  EXPECT_THAT(get_error(write(0, file, 0, "data")), testing::AnyOf(0, ENOSPC));
+  get_process(1).resume();
+  const int error = get_error(run(1, get_node(1).read(orphan, 0, 7)));
+  ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
+  EXPECT_KNOWN_BUG(707, error == 0);
 }
 
 class ThreeServerShortageTest : public ShortageTest {

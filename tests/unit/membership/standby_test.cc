@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "block/storage/volume_ownership.h"
+#include "known_bugs/known_bug.h"
 #include "membership/standby_monitor.h"
 #include "test_cluster.h"
 
@@ -50,14 +51,23 @@ class StandbyMonitorTest : public testing::TestWithParam<uint64_t> {
     cluster.start_array(kStandbyHost);
   }
 
-  void expect_failover_within(Duration timeout) {
+  void expect_failover_within(Duration timeout) { EXPECT_TRUE(wait_for_failover(timeout)); }
+
+  // Returns whether the failover has taken at most 3 s.
+  bool is_failover_in_time(Duration timeout) {
+    const Duration start_time = cluster.simulator.get_elapsed_time();
+    expect_failover_within(timeout);
+    return cluster.simulator.get_elapsed_time() - start_time <= 3s;
+  }
+
+  bool wait_for_failover(Duration timeout) {
     const uint64_t boot_id = cluster.disk.get_view().boot_id;
-    EXPECT_TRUE(cluster.run_until(
+    return cluster.run_until(
         [&] {
           const View& view = cluster.disk.get_view();
           return view.boot_id != boot_id && view.needs_full_replay == 0 && cluster.is_stable();
         },
-        timeout));
+        timeout);
   }
 
   void expect_no_takeover() {
@@ -97,10 +107,32 @@ TEST_P(StandbyMonitorTest, OwnerBehindOneWayLinksToTheLockServersIsReplaced) {
 
 TEST_P(StandbyMonitorTest, OwnerThatMostNodesCannotReachIsReplaced) {
   cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
-  expect_no_takeover();
   cluster.network.partition_one_way(kOwnerHost, TestCluster::get_node_host(1));
-  expect_failover_within(6s);
+  const bool is_in_time = is_failover_in_time(6s);
   EXPECT_EQ(cause, TakeoverCause::kUnreachableOwner);
+  EXPECT_KNOWN_BUG(743, is_in_time);
+}
+
+// Every node can reach the standby's host.
+TEST_P(StandbyMonitorTest, OwnerThatOneNodeCannotReachIsReplaced) {
+  cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
+  EXPECT_KNOWN_BUG(743, wait_for_failover(20s));
+}
+
+TEST_P(StandbyMonitorTest, OwnerThatCannotWriteIsReplaced) {
+  cluster.disk.get_simulated_disk().set_writes_failing(true);
+  EXPECT_KNOWN_BUG(743, cluster.run_until([&] { return cause.has_value(); }, 20s));
+}
+
+TEST_P(StandbyMonitorTest, SlowOwnerIsReplaced) {
+  cluster.network.set_queue_delay(kOwnerHost, 300ms);
+  EXPECT_KNOWN_BUG(743, cluster.run_until([&] { return cause.has_value(); }, 20s));
+}
+
+TEST_P(StandbyMonitorTest, NodeThatDiesWithTheOwnerDoesNotProlongTheFailover) {
+  cluster.get_array().kill();
+  cluster.get_node(0).process->kill(KillMode::kHost);
+  EXPECT_KNOWN_BUG(741, is_failover_in_time(6s));
 }
 
 TEST_P(StandbyMonitorTest, NodesThatReachNeitherHostChangeNothing) {

@@ -1,5 +1,6 @@
 // Chunk headers that are wrong behind a valid checksum, or lost while a journal holds stale pages.
 
+#include "known_bugs/known_bug.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace tandemfs {
@@ -114,6 +115,26 @@ TEST_P(ChunkHeaderTest, StalePagesBehindALostHeaderOverwriteNoData) {
         {superblock.get_chunk_address(superblock.get_chunk_index(block)), PageType::kChunkHeader});
   }
   EXPECT_EQ(repair_and_read_tree(), tree);
+}
+
+// The file's owner knows the volume id, and has guessed the address of a block.
+TEST_P(ChunkHeaderTest, FileDataBehindALostHeaderIsNotTakenForAnInode) {
+  constexpr uint32_t kForgedMode = S_IFREG | S_ISUID | 0755;
+  stop_cleanly();
+  const uint64_t inode = get_address("/small-0");
+  const uint64_t block = edit_page<InodePage>(inode).items.front().address;
+  Bytes image = InodePage{{.mode = kForgedMode, .link_count = 1}}.encode();
+  seal_page(image, block, UINT32_MAX, superblock.volume_id);
+  mount_all_nodes();
+  ASSERT_TRUE(write(0, lookup(0, root, "small-0").value().id, 0, as_string_view(pad_image(image))));
+  stop_cleanly();
+  ASSERT_TRUE(
+      extract_image(disk.read_immediately(block, kSectorBytes), block, superblock.volume_id));
+  zero_page(
+      {superblock.get_chunk_address(superblock.get_chunk_index(block)), PageType::kChunkHeader});
+  const bool has_forged_file = std::ranges::any_of(
+      repair_and_read_tree(), [](const auto& entry) { return entry.second.mode == kForgedMode; });
+  EXPECT_KNOWN_BUG(733, !has_forged_file);
 }
 
 }  // namespace

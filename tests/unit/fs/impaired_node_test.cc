@@ -1,0 +1,124 @@
+// A node that keeps its lease although it is starved, slow or partly cut off.
+
+#include "stall_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ImpairedNodeTest : public SimulatedStallTest {
+ protected:
+  ImpairedNodeTest()
+      : SimulatedStallTest({.node_count = 3, .lock_server_count = 2, .flush_latency = 1ms}) {}
+
+  // Node 0 then has the exclusive lock of each directory on the path, and its changed page.
+  void create_path(int depth) {
+    InodeId directory = root;
+    for (int level = 0; level < depth; ++level) {
+      create_file(0, directory, std::string(200, 'x'));
+      directory = create_directory(0, directory, "directory");
+    }
+  }
+
+  Task<Status> resolve_path(uint32_t node, int depth) {
+    InodeId directory = root;
+    for (int level = 0; level < depth; ++level) {
+      directory = CO_TRY(co_await get_node(node).lookup(caller, directory, "directory")).id;
+    }
+    co_return Status();
+  }
+
+  Task<Status> create_directories(uint32_t node) {
+    // Enough inodes to need a shard of each server.
+    for (int index = 0; index < 500; ++index) {
+      const std::string name = std::to_string(node) + "." + std::to_string(index);
+      CO_TRY(co_await get_node(node).create(caller, root, name, {.mode = S_IFDIR}));
+    }
+    co_return Status();
+  }
+};
+
+// Node 0 gets 13 turns in each lease, and is not fenced.
+TEST_F(ImpairedNodeTest, StarvedNodeStallsOthersNoLongerThanADeadOne) {
+  const InodeId directory = create_directory(0, root, "directory");
+  std::vector<std::string> names(40);
+  for (size_t index = 0; index < names.size(); ++index) {
+    names[index] = std::to_string(index);
+    drop_reference(2, create_file(2, directory, names[index]));
+  }
+  create_file(0, directory, "own");
+  // Each needs a turn for the lock of its file, while it has that of the directory.
+  std::vector<PendingCall> removals;
+  removals.reserve(names.size());
+  for (const std::string& name : names) {
+    removals.push_back(start_call(0, get_node(0).unlink(caller, directory, name)));
+  }
+  simulator.run_for(10us);
+  SimulatedProcess& starved = get_process(0);
+  starved.pause();
+  const PendingCall call = start_create(1, directory, "message");
+  for (int turn = 0; turn < 600 && !wait_for_call(call, 150ms); ++turn) {
+    starved.resume();
+    simulator.run_for(10us);
+    starved.pause();
+  }
+  starved.resume();
+  ASSERT_TRUE(call->error);
+  for (const PendingCall& removal : removals) {
+    ASSERT_TRUE(wait_for_call(removal));
+  }
+  EXPECT_KNOWN_BUG(740, call->duration <= kMaxStall) << call->duration / 1ms << " ms";
+}
+
+// The link has 200 kbit/s. Its queue stays short enough for the heartbeats to renew the lease.
+TEST_F(ImpairedNodeTest, NodeWithVeryLowBandwidthStallsOthersNoLongerThanADeadOne) {
+  constexpr int kDepth = 96;
+  expect_faults();
+  create_path(kDepth);
+  simulator.get_network().set_byte_time("node0", 40us);
+  const PendingCall call = start_call(1, resolve_path(1, kDepth));
+  ASSERT_TRUE(wait_for_call(call));
+  EXPECT_KNOWN_BUG(481, call->duration <= kMaxStall) << call->duration / 1ms << " ms";
+}
+
+TEST_F(ImpairedNodeTest, NodeWithAVeryLongRoundTripStallsOthersNoLongerThanADeadOne) {
+  constexpr int kDepth = 12;
+  expect_faults();
+  create_path(kDepth);
+  simulator.get_network().set_queue_delay("node0", 450ms);
+  const PendingCall call = start_call(1, resolve_path(1, kDepth));
+  ASSERT_TRUE(wait_for_call(call));
+  EXPECT_KNOWN_BUG(481, call->duration <= kMaxStall) << call->duration / 1ms << " ms";
+}
+
+TEST_F(ImpairedNodeTest, CallsReturnWhileNoLockServerReachesAllNodes) {
+  expect_faults();
+  simulator.get_network().partition("node0", HostId{Role::kLockServer, 0}.get_name());
+  simulator.get_network().partition("node1", HostId{Role::kLockServer, 1}.get_name());
+  const PendingCall first = start_call(0, create_directories(0));
+  const PendingCall second = start_call(1, create_directories(1));
+  const bool have_returned = wait_for_call(first, 1min) && wait_for_call(second, 1min);
+  simulator.get_network().heal_all();
+  ASSERT_TRUE(wait_for_call(first));
+  ASSERT_TRUE(wait_for_call(second));
+  EXPECT_KNOWN_BUG(747, have_returned);
+}
+
+// Without the restart, the nodes continue with one lock server.
+TEST_F(ImpairedNodeTest, CallsReturnAfterABlockServerRestartWithoutAMajority) {
+  expect_faults();
+  simulator.run_for(10s);
+  cluster.kill_process({Role::kLockServer, 1});
+  create_file(0, root, "before");
+  cluster.kill_process(kBlockServerHost);
+  cluster.start_process(kBlockServerHost);
+  const PendingCall call = start_create(0, root, "after");
+  const bool has_returned = wait_for_call(call, 1min);
+  cluster.start_all_processes();
+  ASSERT_TRUE(wait_for_call(call));
+  EXPECT_KNOWN_BUG(747, has_returned);
+}
+
+}  // namespace
+}  // namespace tandemfs

@@ -1,0 +1,142 @@
+// Without any fault, one node's work on a large directory delays the calls of another.
+
+#include <fmt/format.h>
+
+#include "stall_fixture.h"
+
+namespace tandemfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kNodeCount = 3;
+
+class LargeDirectoryStallTest : public SimulatedStallTest {
+ protected:
+  LargeDirectoryStallTest()
+      : SimulatedStallTest({.node_count = kNodeCount,
+                            .disk_bytes = 4 * kGibibyte,
+                            .format = {},
+                            .flush_latency = 1ms}) {}
+
+  void SetUp() override {
+    SimulatedStallTest::SetUp();
+    directory = create_directory(0, root, "directory");
+  }
+
+  static std::string make_name(uint32_t node, size_t index) {
+    return fmt::format("1700000000.M{}.host{}", index, node);
+  }
+
+  enum class Change : uint8_t { kCreate, kRemove };
+
+  Task<Status> create_name(uint32_t node, size_t index) {
+    const std::string name = make_name(node, index);
+    const Attributes file =
+        CO_TRY(co_await get_node(node).create(caller, directory, name, {.mode = S_IFREG}));
+    get_node(node).drop_references(file.id, 1);
+    co_return Status();
+  }
+
+  Task<Status> remove_name(uint32_t node, size_t index) {
+    const std::string name = make_name(node, index);
+    co_return co_await get_node(node).unlink(caller, directory, name);
+  }
+
+  // Applies `change` to the indexes below `name_count`, with `caller_count` calls in progress.
+  std::vector<PendingCall> start_callers(uint32_t node, Change change, size_t name_count,
+                                         size_t caller_count) {
+    std::vector<PendingCall> callers;
+    callers.reserve(caller_count);
+    for (size_t first_index = 0; first_index < caller_count; ++first_index) {
+      callers.push_back(
+          start_call(node, run_caller(node, change, first_index, name_count, caller_count)));
+    }
+    return callers;
+  }
+
+  // Runs 128 callers on each of the nodes below `node_count` at once.
+  void change_names(uint32_t node_count, Change change, size_t name_count) {
+    std::vector<PendingCall> callers;
+    for (uint32_t node = 0; node < node_count; ++node) {
+      std::ranges::copy(start_callers(node, change, name_count, 128), std::back_inserter(callers));
+    }
+    wait_for_callers(callers);
+  }
+
+  void wait_for_callers(const std::vector<PendingCall>& callers) {
+    for (const PendingCall& call : callers) {
+      ASSERT_TRUE(wait_for_call(call));
+    }
+  }
+
+  // Leaves no lock or page in a node or a lock server.
+  void clear_caches() {
+    simulator.run_for(10s);
+    restart_after_power_loss();
+    cluster.get_disk().set_latency({.minimum = 500us, .maximum = 1ms});
+  }
+
+  InodeId directory;
+  Duration longest_change{};
+
+ private:
+  Task<Status> run_caller(uint32_t node, Change change, size_t first_index, size_t name_count,
+                          size_t stride) {
+    for (size_t index = first_index; index < name_count; index += stride) {
+      const Duration start_time = simulator.get_elapsed_time();
+      Task<Status> call =
+          change == Change::kCreate ? create_name(node, index) : remove_name(node, index);
+      CO_TRY(co_await call);
+      longest_change = std::max(longest_change, simulator.get_elapsed_time() - start_time);
+    }
+    co_return Status();
+  }
+};
+
+// As 48 threads with a batch of 128 removals each.
+TEST_F(LargeDirectoryStallTest, MassRemovalStallsNoCreateOfAnotherNode) {
+  constexpr size_t kNameCount = 6144;
+  change_names(/*node_count=*/1, Change::kCreate, kNameCount);
+  clear_caches();
+  const auto removals = start_callers(0, Change::kRemove, kNameCount, kNameCount);
+  simulator.run_for(100ms);
+  const PendingCall create = start_create(1, directory, "message");
+  ASSERT_TRUE(wait_for_call(create));
+  wait_for_callers(removals);
+  EXPECT_KNOWN_BUG(632, create->duration <= kMaxStall) << create->duration / 1ms << " ms";
+}
+
+TEST_F(LargeDirectoryStallTest, NoRemovalStarvesAfterEachNodeHasPolledTheDirectory) {
+  constexpr size_t kNameCount = 6000;
+  change_names(kNodeCount, Change::kCreate, kNameCount);
+  clear_caches();
+  for (uint32_t node = 0; node < kNodeCount; ++node) {
+    get_attributes(node, directory);
+  }
+  longest_change = {};
+  change_names(kNodeCount, Change::kRemove, kNameCount);
+  EXPECT_KNOWN_BUG(633, longest_change <= kMaxStall) << longest_change / 1ms << " ms";
+}
+
+TEST_F(LargeDirectoryStallTest, RenameWithinADirectoryDoesNotWaitForAnotherNodesScan) {
+  change_names(/*node_count=*/1, Change::kCreate, 6000);
+  clear_caches();
+  const std::string name = make_name(0, 0);
+  ASSERT_TRUE(rename(1, directory, name, directory, "source"));
+  // The scan then takes as long as that of a far larger directory.
+  simulator.get_network().set_queue_delay("node2", 50ms);
+  const auto listing = get_node(2).open_listing(directory);
+  const PendingCall scan = start_call(2, listing->read_entries(0, 1));
+  ASSERT_FALSE(wait_for_call(scan, 600ms));
+  const PendingCall renaming = start_call(
+      1,
+      get_node(1).rename(caller, directory, "source", directory, "target", RenameMode::kReplace));
+  ASSERT_TRUE(wait_for_call(renaming));
+  ASSERT_TRUE(wait_for_call(scan));
+  EXPECT_KNOWN_BUG(748, renaming->duration < scan->duration / 4)
+      << renaming->duration / 1ms << " ms of " << scan->duration / 1ms;
+}
+
+}  // namespace
+}  // namespace tandemfs
