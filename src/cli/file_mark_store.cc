@@ -38,6 +38,29 @@ Result<HighWaterMark> read_mark_file(const Path& path) {
   return file->mark;
 }
 
+// Returns the highest mark in the files `prefix`*`suffix` of `directory`. Those of `incarnation`
+// take precedence, because the others may be of a restored copy.
+Result<HighWaterMark> find_inherited_mark(const Path& directory, const std::string& prefix,
+                                          const std::string& suffix, uint64_t incarnation) {
+  const auto get_rank = [=](const HighWaterMark& mark) {
+    return std::pair(mark.incarnation == incarnation && mark != HighWaterMark{}, mark);
+  };
+  HighWaterMark mark;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (const std::string name = entry->path().filename();
+        name.starts_with(prefix) && name.ends_with(suffix)) {
+      const HighWaterMark other_mark = read_mark_file(entry->path()).value_or(HighWaterMark{});
+      mark = std::ranges::max(mark, other_mark, {}, get_rank);
+    }
+  }
+  if (error) {
+    return make_system_error(error.value(), fmt::format("cannot list {:?}", directory.string()));
+  }
+  return mark;
+}
+
 // Overwrites an existing file, because the filesystem may be full.
 Status write_mark_file(const Path& path, const HighWaterMark& mark) {
   const MarkFile content{mark};
@@ -89,11 +112,19 @@ Task<std::invoke_result_t<Function>> run_on_thread(Function function) {
 
 class FileMarkStore final : public MarkStore {
  public:
-  FileMarkStore(Path directory, uint32_t server_id)
-      : directory_(std::move(directory)), server_id_(server_id) {}
+  FileMarkStore(Path directory, uint32_t server_id, const Endpoint& address)
+      : directory_(std::move(directory)),
+        id_suffix_(fmt::format("-{}", server_id)),
+        address_hash_(compute_checksum(as_byte_span(address.to_string()), 0)) {}
 
-  Task<Result<HighWaterMark>> load_mark(std::string volume_name) override {
-    return run_on_thread([path = get_path(volume_name)] { return read_mark_file(path); });
+  Task<Result<HighWaterMark>> load_mark(std::string volume_name, uint64_t incarnation) override {
+    return run_on_thread([path = get_path(volume_name), prefix = get_mark_prefix(volume_name),
+                          suffix = id_suffix_, incarnation] {
+      Result<HighWaterMark> mark = read_mark_file(path);
+      return mark == HighWaterMark{}
+                 ? find_inherited_mark(path.parent_path(), prefix, suffix, incarnation)
+                 : mark;
+    });
   }
 
   Task<Status> save_mark(std::string volume_name, HighWaterMark mark) override {
@@ -112,21 +143,29 @@ class FileMarkStore final : public MarkStore {
   }
 
  private:
-  Path get_heartbeat_path() const {
-    return directory_ / fmt::format("final-heartbeats-{}", server_id_);
+  static std::string get_mark_prefix(const std::string& volume_name) {
+    return "mark-" + volume_name;
   }
 
+  Path get_own_path(const std::string& prefix) const {
+    return directory_ / fmt::format("{}-{:016x}{}", prefix, address_hash_, id_suffix_);
+  }
+
+  Path get_heartbeat_path() const { return get_own_path("final-heartbeats"); }
+
   Path get_path(const std::string& volume_name) const {
-    return directory_ / fmt::format("mark-{}-{}", volume_name, server_id_);
+    return get_own_path(get_mark_prefix(volume_name));
   }
 
   const Path directory_;
-  const uint32_t server_id_;
+  const std::string id_suffix_;
+  const uint64_t address_hash_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<MarkStore>> open_file_mark_store(const Path& directory, uint32_t server_id) {
+Result<std::unique_ptr<MarkStore>> open_file_mark_store(const Path& directory, uint32_t server_id,
+                                                        const Endpoint& address) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error || faccessat(AT_FDCWD, directory.c_str(), W_OK | X_OK, AT_EACCESS) != 0) {
@@ -136,7 +175,7 @@ Result<std::unique_ptr<MarkStore>> open_file_mark_store(const Path& directory, u
                     "because {:?} is not one",
                     directory.string()));
   }
-  return std::make_unique<FileMarkStore>(directory, server_id);
+  return std::make_unique<FileMarkStore>(directory, server_id, address);
 }
 
 Path get_default_mark_directory() {

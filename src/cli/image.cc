@@ -10,6 +10,7 @@
 #include "cli/units.h"
 #include "format/incarnation.h"
 #include "journal/replay.h"
+#include "membership/restored_record.h"
 #include "membership/view_record.h"
 #include "net/event_loop.h"
 
@@ -96,6 +97,7 @@ Task<Result<uint64_t>> assign_incarnation(BlockDevice& device, uint64_t previous
   CO_TRY(co_await record_stale_leases(device, superblock.volume_id));
   const Bytes replacement = encode_incarnation(superblock, incarnation);
   CO_TRY(co_await device.write(kIncarnationOffset, replacement, Durability::kDurable));
+  CO_TRY(co_await remove_recorded_nodes(device, superblock.volume_id));
   co_return incarnation;
 }
 

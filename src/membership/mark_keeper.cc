@@ -21,7 +21,7 @@ MarkKeeper::MarkKeeper(MarkStore& store, const MembershipTiming& timing,
 Task<> MarkKeeper::attach_volume(std::string volume_name, uint64_t incarnation, uint64_t boot_id) {
   is_volume_accepted_ = false;
   if (volume_name != volume_name_) {
-    const Result<HighWaterMark> mark = co_await store_.load_mark(volume_name);
+    const Result<HighWaterMark> mark = co_await store_.load_mark(volume_name, incarnation);
     if (!mark) {
       spdlog::warn("continuing without a high-water mark: {}", mark.error().to_string());
     }

@@ -14,8 +14,9 @@ class MarkStore {
  public:
   virtual ~MarkStore() = default;
 
-  // Returns an empty mark if none has been saved for `volume_name`.
-  virtual Task<Result<HighWaterMark>> load_mark(std::string volume_name) = 0;
+  // Returns an empty mark if none has been saved for `volume_name`. `incarnation` is that of the
+  // served image, and the mark may be of any other.
+  virtual Task<Result<HighWaterMark>> load_mark(std::string volume_name, uint64_t incarnation) = 0;
   // The mark is durable on success. A crash leaves it or the previous one. One call at a time.
   virtual Task<Status> save_mark(std::string volume_name, HighWaterMark mark) = 0;
 
@@ -28,7 +29,8 @@ class MarkStore {
 // For tests and the simulator, where it may outlive the lock server as its disk would.
 class MemoryMarkStore final : public MarkStore {
  public:
-  Task<Result<HighWaterMark>> load_mark(std::string volume_name) override {
+  Task<Result<HighWaterMark>> load_mark(std::string volume_name,
+                                        uint64_t /*incarnation*/) override {
     co_return marks[volume_name];
   }
   Task<Status> save_mark(std::string volume_name, HighWaterMark mark) override {

@@ -171,6 +171,59 @@ TEST_F(BackupTest, SnapshotOfARunningClusterRestoresWithItsLog) {
   expect_image_has_original_tree();
 }
 
+// The parameter is whether the backup's view record is corrupt.
+class PowerFencedBackupTest : public BackupTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    write_file(record_path, "");
+    write_file(get_config_path(), power_fence_setting);
+    BackupTest::SetUp();
+    back_up_snapshot();
+    if (GetParam()) {
+      run_checked_command(
+          make_tandemfs_command({"take-over", backup_image, "--fence-command", "/bin/true"}));
+      run_checked_command(make_tandemfs_command({"fsck", "--repair", backup_image}));
+      write_range(open_file(backup_image, O_WRONLY), kViewRecordOffset, "checksum");
+    }
+  }
+
+  const Path record_path = get_directory() / "power-fence-calls";
+  const std::string power_fence_setting = fmt::format(
+      "power_fence_command = ['/bin/sh', '-c', 'echo $1 >>$0', {:?}]\n", record_path.string());
+};
+
+TEST_P(PowerFencedBackupTest, ArchiveNeedsNoPowerFence) {
+  expect_procedure_succeeds("Archive the files of a backup");
+  EXPECT_EQ(read_file(record_path), "");
+}
+
+// Two lock servers of one machine have the same default state directory.
+TEST_P(PowerFencedBackupTest, CopyWithTheSameStateDirectoryPowersOffNobody) {
+  const Path directory = backup_image.parent_path();
+  run_checked_command(
+      make_tandemfs_command({"take-over", backup_image, "--fence-command", "/bin/true"}));
+  run_checked_command(make_tandemfs_command({"restore", backup_image}));
+  run_checked_command(
+      {"sh", "-c", R"(cp "$0"/final-heartbeats-* "$0"/mark-* "$1")", get_directory(), directory});
+  write_file(directory / "cluster.toml", power_fence_setting);
+  const ProcessResult start = run_command(make_tandemfs_command(
+      {"cluster", "up", directory, "--nodes=1", "--lock-servers=1", "--metrics-address=off"}));
+  run_command(make_tandemfs_command({"cluster", "down", directory}));
+  EXPECT_EQ(start.exit_code, 0) << start.error_output;
+  EXPECT_EQ(read_file(record_path), "");
+}
+
+TEST_P(PowerFencedBackupTest, RestorePowersOffOnlyTheNodeThatHasNotUnmounted) {
+  signal_process("node-0", SIGTERM);
+  wait_for_process_exit("node-0");
+  kill_processes({"lock-0", "block", "node-1"});
+  expect_procedure_succeeds("Restore an image file");
+  run_checked_command(make_tandemfs_command({"cluster", "up", get_directory(), "--nodes=1"}));
+  EXPECT_EQ(read_file(record_path), "1\n");
+}
+
+INSTANTIATE_TEST_SUITE_P(Corruption, PowerFencedBackupTest, testing::Bool());
+
 TEST_F(BackupTest, RestoreOfATruncatedBackupKeepsTheImageAndItsLog) {
   kill_processes(list_process_names());
   expect_procedure_succeeds("Copy an image file");

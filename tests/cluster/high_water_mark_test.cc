@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/scope_exit.hpp>
 
 #include "block/storage/volume_ownership.h"
@@ -46,6 +47,14 @@ class HighWaterMarkTest : public FaultFixture {
     copy_file(backup_path, get_image_path());
     run_on_image({"restore"});
     start_daemon("block", {"block-server", get_image_path()});
+  }
+
+  // The host is this cluster's own, and `cluster up` selects higher ports.
+  void change_lock_server_address() {
+    const Endpoint address = read_cluster_config().lock_servers.front();
+    write_file(get_config_path(),
+               boost::replace_first_copy(read_file(get_config_path()), address.to_string(),
+                                         Endpoint{address.host, 11000}.to_string()));
   }
 
   // Returns the error message.
@@ -250,6 +259,41 @@ TEST_F(HighWaterMarkTest, LockServerRefusesAnUnusableStateDirectory) {
                                          "--state-directory", get_image_path()}));
   EXPECT_EQ(result.exit_code, 1);
   EXPECT_THAT(result.error_output, HasSubstr("needs a writable state directory"));
+}
+
+TEST_F(HighWaterMarkTest, MarkOfARestoredCopyDoesNotRefuseTheOriginal) {
+  start_after_backup(1);
+  stop_cluster();
+  const Path copy_directory = get_directory() / "copy";
+  std::filesystem::create_directory(copy_directory);
+  copy_file(backup_path, copy_directory / "disk.img");
+  run_checked_command(make_tandemfs_command({"restore", copy_directory / "disk.img"}));
+  // The copies of the marks make the two state directories act as one.
+  const auto copy_marks = [](const Path& source, const Path& target) {
+    run_checked_command({"sh", "-c", R"(cp "$0"/mark-* "$1")", source, target});
+  };
+  copy_marks(get_directory(), copy_directory);
+  const ProcessResult start = run_command(make_tandemfs_command(
+      {"cluster", "up", copy_directory, "--nodes=1", "--lock-servers=1", "--metrics-address=off"}));
+  run_command(make_tandemfs_command({"cluster", "down", copy_directory}));
+  ASSERT_EQ(start.exit_code, 0) << start.error_output;
+  copy_marks(copy_directory, get_directory());
+  restart_processes();
+  EXPECT_EQ(read_file(message_path), "body");
+
+  stop_cluster();
+  change_lock_server_address();
+  restart_processes();
+  EXPECT_EQ(read_file(message_path), "body");
+}
+
+TEST_F(HighWaterMarkTest, OlderImageIsRefusedAtANewAddress) {
+  start_after_backup(1);
+  stop_cluster();
+  replace_image(backup_path);
+  change_lock_server_address();
+  expect_refused_start();
+  run_on_image({"restore"});
 }
 
 TEST_F(HighWaterMarkTest, RestoredCopyMountsBesideAWaitingNodeWithALockHolder) {

@@ -42,8 +42,6 @@ Task<Status> run_servers(EventLoop& loop, BlockDevice& image, ClusterConfig clus
   const auto listener = CO_TRY(loop.listen(cluster.block_server));
   TaskScope scope;
   scope.spawn(block_server->serve_listener(*listener));
-  // The volume's own nodes never reach these servers, so none has to be powered off.
-  cluster.power_fence.power_off = [](uint32_t /*node_id*/) -> Task<Status> { co_return Status(); };
   co_return co_await run_lock_server(loop, cluster, /*server_id=*/0, {});
 }
 
