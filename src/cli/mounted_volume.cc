@@ -5,8 +5,6 @@
 #include <linux/magic.h>
 #include <sys/statfs.h>
 
-#include <cstring>
-
 #include "cli/settings.h"
 #include "fuse/protocol/inspection_ioctl_protocol.h"
 #include "journal/batch_io.h"
@@ -29,6 +27,7 @@ Result<VolumeLocationIoctl> query_location(int directory, const std::string& pat
       fstatfs(directory, &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC;
   if (is_fuse && ioctl(directory, kVolumeLocationIoctlCommand, &location) == 0) {
     location.key_file.back() = '\0';
+    location.block_server.back() = '\0';
     return location;
   }
   if (!is_fuse || errno == ENOTTY || errno == ENOSYS) {
@@ -54,13 +53,7 @@ Result<std::unique_ptr<MountedVolume>> MountedVolume::open(const std::string& pa
   std::unique_ptr<MountedVolume> volume(new MountedVolume(std::move(directory), key, options));
   volume->directory_inode_ = {location.directory_address / kSectorBytes,
                               static_cast<uint32_t>(location.directory_generation), true};
-  for (const auto& text : location.block_servers) {
-    if (const std::string_view address(text.data(), strnlen(text.data(), text.size()));
-        !address.empty()) {
-      const Endpoint endpoint = TRY(parse_endpoint(address));
-      volume->block_servers_.push_back(endpoint);
-    }
-  }
+  volume->path_ = path;
   TRY(volume->loop_.run(volume->reconnect_to_block_server()));
   volume->superblock_ = TRY(volume->loop_.run(read_superblock(*volume->client_)));
   return volume;
@@ -89,8 +82,9 @@ Result<std::vector<Bytes>> MountedVolume::read_under_locks(std::vector<LockedRan
 }
 
 Task<Status> MountedVolume::connect_to_block_server() {
-  client_ =
-      CO_TRY(co_await BlockClient::connect_to_owner(loop_, block_servers_, kConnectionTimeout));
+  const VolumeLocationIoctl location = CO_TRY(query_location(directory_.get(), path_));
+  const Endpoint endpoint = CO_TRY(parse_endpoint(location.block_server.data()));
+  client_ = CO_TRY(co_await BlockClient::connect(loop_, endpoint, kConnectionTimeout));
   co_return Status();
 }
 

@@ -55,7 +55,7 @@ class MountedVolume final : public LiveVolume, private BlockDevice {
   const VolumeReadOptions options_;
   EventLoop loop_;
   InodeId directory_inode_;
-  std::vector<Endpoint> block_servers_;
+  std::string path_;
   Superblock superblock_;
   std::shared_ptr<BlockClient> client_;  // Null while it reconnects.
   Status connection_status_;

@@ -16,17 +16,21 @@
 namespace tandemfs {
 namespace {
 
-Result<SharedVolumeState> read_shared_state(File& image) {
+Result<SharedVolumeState> read_shared_state(File& image, const OwnerRecord& local) {
   Bytes bytes(kReservedAreaEnd);
   TRY(image.read(0, bytes));
   const ByteSpan head(bytes);
-  const Superblock superblock = TRY(decode_superblock(head.first(kSectorBytes), UINT64_MAX));
+  // The owner may have grown the volume before this host has rescanned the device.
+  TRY(image.update_size());
+  const Superblock superblock = TRY(decode_superblock(head.first(kSectorBytes), image.get_size()));
+  const auto owner = *ByteReader(head.subspan(kOwnerRecordOffset)).read_struct<OwnerRecord>();
   return SharedVolumeState{
-      .owner = *ByteReader(head.subspan(kOwnerRecordOffset)).read_struct<OwnerRecord>(),
+      .owner = owner,
       .volume_id = superblock.volume_id,
       .incarnation = decode_incarnation(superblock, head.subspan(kIncarnationOffset, kSectorBytes)),
       .view_record =
-          decode_view_record(head.subspan(kViewRecordOffset, kBlockBytes), superblock.volume_id)};
+          decode_view_record(head.subspan(kViewRecordOffset, kBlockBytes), superblock.volume_id),
+      .is_owner_local = classify_owner(owner, local) != OwnerStatus::kForeign};
 }
 
 // Linux opens a read-only device for writing, and fails only the writes.
@@ -40,25 +44,25 @@ Status check_writable(const FileDescriptor& device, const std::filesystem::path&
 
 const char* describe_takeover_cause(TakeoverCause cause) {
   if (cause == TakeoverCause::kReleased) {
-    return "has released it";
+    return "has released it, or has exited on this host";
   }
   return cause == TakeoverCause::kSilentOwner ? "does not answer the lock servers"
                                               : "is unreachable for most nodes";
 }
 
-Status check_reservation(File& image) {
+Status check_reservation(File& image, const OwnerRecord& owner) {
   const Result<std::optional<uint64_t>> key = VolumeOwnership::reserve(image);
   if (!key) {
-    return check_reservation_preemptible(image, TRY(read_shared_state(image)).owner);
+    return check_reservation_preemptible(image, owner);
   }
   return *key ? Status() : make_error(EOPNOTSUPP, "it has none, or this process may not use them");
 }
 
-Status require_fence(const Settings& settings, File& image) {
+Status require_fence(const Settings& settings, File& image, const OwnerRecord& owner) {
   if (!settings.standby_fence_command.empty()) {
     return validate_power_fence_command(settings.standby_fence_command, "standby_fence_command");
   }
-  if (const Status status = check_reservation(image); !status) {
+  if (const Status status = check_reservation(image, owner); !status) {
     return make_error(
         EINVAL,
         fmt::format(
@@ -128,11 +132,13 @@ Result<bool> wait_as_standby(EventLoop& loop, const Settings& settings,
   // Not kept across attempts: after one failed sync, a File fails all later ones.
   const auto open_image = [&] { return open_file(options.image_path, FileAccess::kReadWrite); };
   std::unique_ptr<File> image = TRY(open_image());
-  if (const auto state = read_shared_state(*image); !state) {
+  const OwnerRecord local = OwnerRecord::create_local(*image);
+  const Result<SharedVolumeState> state = read_shared_state(*image, local);
+  if (!state) {
     return make_error(state.error().code,
                       options.image_path.string() + ": " + state.error().to_string());
   }
-  TRY(require_fence(settings, *image));
+  TRY(require_fence(settings, *image, state->owner));
   bool is_stopping = false;
   const auto run_until_stopped = [&](Task<Status> task) {
     const std::optional<Status> result = run_until_termination_signal(loop, std::move(task));
@@ -142,14 +148,9 @@ Result<bool> wait_as_standby(EventLoop& loop, const Settings& settings,
   if (!run_until_stopped(install_signal_handlers())) {
     return false;
   }
-  Status status = acquire_volume(*image, ForeignOwnerPolicy::kRefuse, {});
-  const OwnerRecord owner = TRY(read_shared_state(*image)).owner;
-  if (status || classify_owner(owner, OwnerRecord::create_local(*image)) != OwnerStatus::kForeign) {
-    TRY(std::move(status));
-    return true;
-  }
-  spdlog::info("standing by for {}, which is in use on {}", options.image_path.string(),
-               owner.describe_owner());
+  spdlog::info("standing by for {}, {}", options.image_path.string(),
+               state->needs_fence() ? "which is in use on " + state->owner.describe_owner()
+                                    : "until the lock servers have confirmed it");
   notify_readiness();
 
   const Scheduler::Activation activation(loop);
@@ -157,7 +158,7 @@ Result<bool> wait_as_standby(EventLoop& loop, const Settings& settings,
   StandbyMonitor monitor(loop, settings.cluster, options.endpoint,
                          [&]() -> Result<SharedVolumeState> {
                            TRY(check_writable(device, options.image_path));
-                           return read_shared_state(*image);
+                           return read_shared_state(*image, local);
                          });
   HostFenceFunction fence_host;
   if (!settings.standby_fence_command.empty()) {
@@ -171,7 +172,7 @@ Result<bool> wait_as_standby(EventLoop& loop, const Settings& settings,
     const bool is_released = cause == TakeoverCause::kReleased;
     spdlog::warn("taking over {}: its owner {}", options.image_path.string(),
                  describe_takeover_cause(cause));
-    status = acquire_volume(
+    const Status status = acquire_volume(
         *image, is_released ? ForeignOwnerPolicy::kRefuse : ForeignOwnerPolicy::kTakeOver,
         fence_host);
     if (status) {

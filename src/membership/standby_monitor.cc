@@ -52,7 +52,7 @@ Task<TakeoverCause> StandbyMonitor::wait_for_takeover() {
     if (!obstacle.empty()) {
       continue;
     }
-    if (state->owner.is_released() && takeover_error_.empty()) {
+    if (!state->needs_fence() && takeover_error_.empty()) {
       co_return TakeoverCause::kReleased;
     }
     const ServerMask voters = get_voters(*state);
@@ -61,7 +61,7 @@ Task<TakeoverCause> StandbyMonitor::wait_for_takeover() {
     if (get_time() >= earliest_takeover_time_ &&
         (is_silent || has_majority(voters, select_witnesses_of_cut_off_nodes()))) {
       earliest_takeover_time_ = get_time() + timing_.standby_timeout;
-      if (state->owner.is_released()) {
+      if (!state->needs_fence()) {
         co_return TakeoverCause::kReleased;
       }
       co_return is_silent ? TakeoverCause::kSilentOwner : TakeoverCause::kUnreachableOwner;
@@ -149,7 +149,7 @@ std::string StandbyMonitor::find_obstacle(const SharedVolumeState& state) const 
       return "its device holds an earlier copy of the volume";
     }
   }
-  if (!state.owner.is_released() && (!state.owner.is_valid() || state.owner.accepts_standby == 0)) {
+  if (state.needs_fence() && (!state.owner.is_valid() || state.owner.accepts_standby == 0)) {
     return fmt::format("the owner, {}, is not a block server with two addresses in block_server",
                        state.owner.describe_owner());
   }

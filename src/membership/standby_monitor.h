@@ -8,6 +8,9 @@
 // it. That majority reaches this host, and suffices to admit nodes afterwards. It has also failed
 // if such a majority reports that most nodes reach this host and not the owner. See
 // journal/standby.md.
+//
+// A volume that needs no fence has the same obstacles: only the lock servers can tell it from a
+// copy.
 
 #include <functional>
 
@@ -24,6 +27,9 @@ struct SharedVolumeState {
   uint64_t volume_id = 0;
   uint64_t incarnation = 0;
   std::optional<ViewRecord> view_record;  // nullopt if it is torn or corrupt.
+  bool is_owner_local = false;            // The owner is an earlier process of this host.
+
+  bool needs_fence() const { return !owner.is_released() && !is_owner_local; }
 };
 
 enum class TakeoverCause : uint8_t { kReleased, kSilentOwner, kUnreachableOwner };

@@ -240,5 +240,54 @@ TEST_F(StandbyTest, CopyOfTheDeviceFencesNobody) {
   EXPECT_FALSE(exists(fenced_hosts_path));
 }
 
+class ReleasedCopyTest : public StandbyTest {
+ protected:
+  // Gives host 1 a copy from a clean stop, which lacks the file of one call.
+  void attach_released_copy() {
+    const Path copy_path = get_directory() / "copy";
+    stop_cluster();
+    run_checked_command({"cp", "--sparse=always", lun_path, copy_path});
+    restart_processes();
+    expect_call_completes();
+    devices[1] = attach_loop_device(copy_path, kSectorBytes, device_descriptors);
+    // The second host has no record of the volume.
+    run_checked_command({"sh", "-c", R"(rm "$0"/boot-id-*)", get_directory()});
+  }
+};
+
+TEST_F(ReleasedCopyTest, StandbyDoesNotServeIt) {
+  attach_released_copy();
+  run_script(1, "systemctl start tandemfs-standby");
+  wait_for_status("cannot take over: its device holds an earlier copy of the volume");
+  terminate_process("second-block");
+  EXPECT_THAT(read_log("second-block"), Not(HasSubstr("with boot id")));
+}
+
+TEST_F(ReleasedCopyTest, UsageReadsOnlyTheBlockServerOfItsNode) {
+  attach_released_copy();
+  run_script(1, "systemctl start tandemfs-block-server");
+  ASSERT_TRUE(wait_for_log("second-block", "with boot id"));
+  for (int run = 0; run < 20; ++run) {
+    const ProcessResult usage =
+        run_checked_command(make_tandemfs_command({"usage", "--json", get_mount(0)}));
+    ASSERT_EQ(nlohmann::json::parse(usage.output)["total"]["files"], 1);
+  }
+  terminate_process("second-block");
+}
+
+TEST_F(StandbyTest, DeviceThatLacksAGrowthFencesNobodyUntilItIsRescanned) {
+  set_up_hosts();
+  std::filesystem::resize_file(lun_path, 512 * kMebibyte);
+  run_checked_command({"losetup", "--set-capacity", devices[0]});
+  run_checked_command(
+      make_tandemfs_command({"grow", "--size", "512M", "--config", get_config_path()}));
+  wait_for_status("bytes) is smaller than the volume");
+  kill_processes({"block"});
+  EXPECT_FALSE(wait_until([&] { return exists(fenced_hosts_path); }, 2s));
+  enable_fence();
+  run_checked_command({"losetup", "--set-capacity", devices[1]});
+  expect_call_completes();
+}
+
 }  // namespace
 }  // namespace tandemfs

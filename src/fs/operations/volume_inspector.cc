@@ -17,6 +17,10 @@ bool is_valid_range(const LockedRange& range) {
          range.address % kSectorBytes == 0;
 }
 
+Task<Result<Endpoint>> get_block_server(CoherenceContext& session) {
+  co_return session.device->get_endpoint();
+}
+
 // A failed node loses the lock of its slot allocator only once its journal has been replayed.
 Task<Status> write_home_on_all_nodes(CoherenceContext& session) {
   TaskScope requests;
@@ -74,6 +78,10 @@ Task<bool> handle_write_home_notice(BufferContext& session) {
     co_await session.journal->write_all_home();
   }
   co_return true;
+}
+
+Task<Result<Endpoint>> VolumeInspector::find_block_server() {
+  return sessions_.run_in_session(get_block_server);
 }
 
 Task<Status> VolumeInspector::write_all_changes_home() {

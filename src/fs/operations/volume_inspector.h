@@ -21,6 +21,9 @@ class VolumeInspector {
 
   const MountOptions& get_options() const { return sessions_.get_node().options; }
 
+  // The address that has admitted the node. The other of a pair may serve a copy.
+  Task<Result<Endpoint>> find_block_server();
+
   // Returns once every change that any node made before the call is at its home location.
   Task<Status> write_all_changes_home();
 

@@ -10,13 +10,11 @@
 namespace tandemfs {
 namespace {
 
-Bytes encode_volume_location(const MountOptions& options, InodeId directory) {
+Bytes encode_volume_location(const MountOptions& options, const Endpoint& block_server,
+                             InodeId directory) {
   VolumeLocationIoctl location{get_inode_address(directory), directory.generation};
   options.key_file.copy(location.key_file.data(), location.key_file.size() - 1);
-  for (size_t index = 0; const Endpoint& endpoint : options.cluster.list_block_servers()) {
-    auto& text = location.block_servers.at(index++);
-    endpoint.to_string().copy(text.data(), text.size() - 1);
-  }
+  block_server.to_string().copy(location.block_server.data(), location.block_server.size() - 1);
   Bytes encoded;
   append_struct(encoded, location);
   return encoded;
@@ -40,8 +38,9 @@ Task<Status> serve_inspection(MountContext& context, Request& request) {
   VolumeInspector& inspector = context.file_system.get_inspector();
   Bytes reply(sizeof(fuse_ioctl_out));
   if (arguments.cmd == kVolumeLocationIoctlCommand) {
-    append_bytes(reply,
-                 encode_volume_location(inspector.get_options(), context.get_inode(request)));
+    const Endpoint block_server = CO_TRY(co_await inspector.find_block_server());
+    append_bytes(reply, encode_volume_location(inspector.get_options(), block_server,
+                                               context.get_inode(request)));
   } else if (arguments.cmd == kWriteHomeIoctlCommand) {
     CO_TRY(co_await inspector.write_all_changes_home());
   } else {

@@ -15,9 +15,9 @@ namespace tandemfs {
 struct VolumeLocationIoctl {
   uint64_t directory_address = 0;  // Of the inode.
   uint64_t directory_generation = 0;
-  // Null-terminated values of the node's settings.
+  // Both are null-terminated.
   std::array<char, PATH_MAX> key_file{};
-  std::array<std::array<char, 512>, 2> block_servers{};  // The second is empty without a standby.
+  std::array<char, 1024> block_server{};  // Of the node's current session.
 };
 
 inline constexpr size_t kMaxLockedRangeCount = 3;
