@@ -77,6 +77,11 @@ std::vector<uint64_t> ImapClient::list_uids() {
   return {std::istream_iterator<uint64_t>(uids), {}};
 }
 
+uint64_t ImapClient::append_message(const std::string& message) {
+  run_command(fmt::format("APPEND INBOX {{{}+}}\r\n{}", message.size(), message));
+  return std::stoull(get_text_after(get_text_after(last_tagged_response_, "[APPENDUID "), " "));
+}
+
 std::string ImapClient::fetch_message(uint64_t uid) {
   last_literal_.clear();
   run_command(fmt::format("UID FETCH {} BODY[]", uid));
@@ -101,6 +106,7 @@ std::string ImapClient::run_command(const std::string& command) {
   if (!line.starts_with("tag OK") && !line.starts_with("tag NO [EXPUNGEISSUED]")) {
     throw std::runtime_error(fmt::format("IMAP command {:.60} failed: {}", command, line));
   }
+  last_tagged_response_ = line;
   return responses;
 }
 

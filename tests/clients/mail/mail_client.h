@@ -27,6 +27,8 @@ class ImapClient {
   // Returns the UIDVALIDITY.
   uint64_t select_inbox();
   std::vector<uint64_t> list_uids();
+  // Returns the UID that the server has assigned in INBOX.
+  uint64_t append_message(const std::string& message);
   std::string fetch_message(uint64_t uid);
   // Returns the untagged responses. Messages that another session has expunged are no error.
   std::string run_command(const std::string& command);
@@ -34,6 +36,7 @@ class ImapClient {
  private:
   boost::asio::ip::tcp::iostream stream_;
   std::string last_literal_;
+  std::string last_tagged_response_;
 };
 
 bool is_port_listening(uint16_t port);
