@@ -15,7 +15,8 @@ class RacedRemovalTest : public ClusterTest {
   // Renames `base`/a/source onto `base`/b/target on node 0. After each of the call's two lookups of
   // the target, another node exchanges that with an empty directory. Calls `after_restart` before
   // the second exchange.
-  void rename_onto_exchanged_directory(const Path& base,
+  // Returns whether that exchange came between the restarted call's lookups and its RENAME.
+  bool rename_onto_exchanged_directory(const Path& base,
                                        const std::function<void()>& after_restart) {
     const Path local = get_mount(0) / base;
     const Path observer = get_mount(3) / base;
@@ -48,7 +49,8 @@ class RacedRemovalTest : public ClusterTest {
     exchange_target(1);
     lock.reset();
     lock = queued_lock.get();
-    rename.wait_for(200ms);
+    const bool has_second_lookups =
+        rename.wait_for(200ms) == std::future_status::timeout && wait_for_thread('D', "vfs_rename");
     auto opened = std::async(std::launch::async, open_file, local / "b/target", O_DIRECTORY, 0);
     opened.wait_for(200ms);
     after_restart();
@@ -65,24 +67,28 @@ class RacedRemovalTest : public ClusterTest {
       return mkdirat(directory.get(), "other", 0755) == 0;
     };
     EXPECT_EQ(std::ranges::count_if(directories, is_usable), 3);
+    return has_second_lookups && get_status(directories.back()).st_nlink == 0;
+  }
+
+  // In a round in which the restarted call is too early, it meets only one exchange.
+  void run_rounds(const std::function<void()>& after_restart) {
+    start_cluster({.node_count = 4, .lock_server_count = 1});
+    int race_count = 0;
+    for (int round = 0; round < 20 && race_count < 3 && !HasFailure(); ++round) {
+      race_count += rename_onto_exchanged_directory(std::to_string(round), after_restart) ? 1 : 0;
+    }
+    EXPECT_GT(race_count, 0) << "no rename has met the second exchange";
   }
 };
 
 // The first exchange uses the call's only restart. The kernel must not treat the directory that the
 // second one moves as removed.
 TEST_F(RacedRemovalTest, RenameSucceedsAfterASecondMoveOfItsTarget) {
-  start_cluster({.node_count = 4, .lock_server_count = 1});
-  // In a round in which the restarted call is too early or too late, it meets only one exchange.
-  for (int round = 0; round < 8 && !HasFailure(); ++round) {
-    rename_onto_exchanged_directory(std::to_string(round), [] {});
-  }
+  run_rounds([] {});
 }
 
 TEST_F(RacedRemovalTest, RenameSucceedsAfterACrashAndASecondMoveOfItsTarget) {
-  start_cluster({.node_count = 4, .lock_server_count = 1});
-  for (int round = 0; round < 5 && !HasFailure(); ++round) {
-    rename_onto_exchanged_directory(std::to_string(round), [&] { crash_node_process("node-0"); });
-  }
+  run_rounds([&] { crash_node_process("node-0"); });
 }
 
 }  // namespace
