@@ -229,6 +229,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
         }
         peers_.send_reply(peer,
                           coordinator_ ? coordinator_->handle_heartbeat(peer) : HeartbeatReply{});
+      } else if (decode_membership_message<Heartbeat>(*frame, kFinalHeartbeat)) {
+        // The node closes this connection after a timeout, and opens another. No lease is renewed.
+        peer.heartbeat.expects_successor = 1;
       } else if (const auto result =
                      decode_membership_message<ReplayResult>(*frame, kReplayResult)) {
         if (coordinator_) {

@@ -17,7 +17,9 @@ enum class MembershipMessage : uint16_t {
   kView,
   kReplayTicket,
   kReplayResult,
-  kFinalHeartbeat,  // To a lock server that has connected: the last Heartbeat of a node.
+  // The last Heartbeat of a node: to a lock server that has connected, or from a node that closes
+  // its connection after a timeout.
+  kFinalHeartbeat,
   kStandbyQuery,
   kStandbyReport,
 };
@@ -117,7 +119,7 @@ struct Heartbeat {
   ClockReport clock;                // Of a node.
   MachineIdentity machine;          // Of a node.
   Registration last_admission;      // Of a node: zeros before the first of this process.
-  uint64_t expects_successor = 0;   // Of a node whose process is about to exit for a reload.
+  uint64_t expects_successor = 0;   // Of a node that will reconnect, as after a reload.
   FixedText<160> abandonment_reason;
   ProgramVersion program_version = get_program_version();
 

@@ -84,7 +84,13 @@ Task<> ServerLink::send_heartbeats() {
     send_membership_message(*stream_, MembershipMessage::kHeartbeat, heartbeat);
 
     if (!co_await is_answered_.wait(send_time + timing_.peer_timeout)) {
-      stream_->close();
+      // Otherwise the server would take the close for the exit of a node, and release its file
+      // locks.
+      if (heartbeat.is_from_node()) {
+        send_membership_message(*stream_, MembershipMessage::kFinalHeartbeat, heartbeat);
+        co_await sleep_for(Duration::zero());
+      }
+      stream_->shut_down();
       co_return;
     }
     round_trip_ = get_time() - send_time;

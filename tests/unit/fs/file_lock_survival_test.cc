@@ -3,6 +3,7 @@
 #include "counters.h"
 #include "file_system_fixture.h"
 #include "fs/coherence/file_locks.h"
+#include "known_bugs/known_bug.h"
 #include "memory_restart_recorder.h"
 
 namespace tandemfs {
@@ -108,6 +109,28 @@ TEST_F(FileLockSurvivalTest, IsolatedNodeKeepsItsLock) {
   simulator.run_for(27s);
   simulator.get_network().heal_all();
   expect_lock_is_kept();
+}
+
+// The node closes its connections after a timeout, and the servers see that.
+TEST_F(FileLockSurvivalTest, NodeThatHearsNoServerKeepsItsLock) {
+  start_contention();
+  for (const char* server : {"lock0", "lock1", "block"}) {
+    simulator.get_network().partition_one_way(server, "node0");
+  }
+  simulator.run_for(27s);
+  simulator.get_network().heal_all();
+  expect_lock_is_kept();
+}
+
+// As behind a firewall that rejects packets. The servers see the same after a kill.
+TEST_F(FileLockSurvivalTest, NodeWhoseConnectionsAreResetKeepsItsLock) {
+  start_contention();
+  for (const char* server : {"lock0", "lock1", "block"}) {
+    simulator.get_network().partition_one_way(server, "node0");
+    simulator.get_network().reset_connections("node0", server);
+  }
+  simulator.run_for(20s);
+  EXPECT_KNOWN_BUG(811, !is_granted);
 }
 
 TEST_F(FileLockSurvivalTest, NodeThatIsCutOffFromTheArrayKeepsItsLock) {
