@@ -56,21 +56,28 @@ TEST_P(DirectoryCacheTest, IdleMountGetsNoRequestAndItsTimeoutsEnd) {
 }
 
 TEST_P(DirectoryCacheTest, MoveEndsATimeoutWithoutWaitingForIt) {
-  // On a slow machine, the timeout can expire before or during a change.
-  const auto is_revoked_twice = [&](const Path& mount) {
+  // An attempt is repeated only if, before the change, too little of the timeout was known to be
+  // left. In an emulated guest the change itself can outlast it.
+  const bool is_emulated = std::getenv("TANDEMFS_TEST_IN_GUEST") != nullptr;
+  const auto is_revoked_by = [&](const Path& path, const std::function<int()>& change) {
     const uint64_t wait_count = query_counter("node-0", "fuse.waits_for_entry_expiry");
+    const uint64_t revoked_count = query_counter("node-0", "fuse.revoked_entries");
+    const auto start_time = std::chrono::steady_clock::now();
+    cache_local_directory(path);
+    const bool may_expire = is_emulated || std::chrono::steady_clock::now() - start_time > 500ms;
+    EXPECT_EQ(change(), 0);
+    EXPECT_EQ(try_open(local / path, O_PATH), ENOENT);
+    const bool is_revoked = query_counter("node-0", "fuse.revoked_entries") > revoked_count &&
+                            query_counter("node-0", "fuse.waits_for_entry_expiry") == wait_count;
+    EXPECT_TRUE(is_revoked || may_expire) << path;
+    return is_revoked;
+  };
+  const auto is_revoked_twice = [&](const Path& mount) {
     create_directories(local / "a/old");
-    cache_local_directory("a/old");
-    const uint64_t initial_count = query_counter("node-0", "fuse.revoked_entries");
-    EXPECT_EQ(try_rename(mount / "a/old", mount / "a/new"), 0);
-    EXPECT_EQ(try_open(local / "a/old", O_PATH), ENOENT);
-    const uint64_t count_after_rename = query_counter("node-0", "fuse.revoked_entries");
-    cache_local_directory("a/new");
-    EXPECT_EQ(get_errno(rmdir((mount / "a/new").c_str())), 0);
-    EXPECT_EQ(try_open(local / "a/new", O_PATH), ENOENT);
-    return count_after_rename > initial_count &&
-           query_counter("node-0", "fuse.revoked_entries") > count_after_rename &&
-           query_counter("node-0", "fuse.waits_for_entry_expiry") == wait_count;
+    const bool is_revoked_by_move =
+        is_revoked_by("a/old", [&] { return try_rename(mount / "a/old", mount / "a/new"); });
+    return is_revoked_by("a/new", [&] { return get_errno(rmdir((mount / "a/new").c_str())); }) &&
+           is_revoked_by_move;
   };
   for (const Path& mount : {remote, Path(local.string() + ".1"), local}) {
     EXPECT_TRUE(wait_until([&] { return is_revoked_twice(mount); })) << mount;
