@@ -65,3 +65,5 @@ off btrfs's checksums, and the node verifies no file data when it reads: a wait 
 The remainder is a stall that changes nothing. It is not what ext4 does, which was not tested on full thin storage, and needs no write in order to read.
 `DiskErrorTest.ReadersWaitWhileAFlushHasNoSpaceAndLoseNothing` replaces the expected failure: a reader waits for longer than a lease, and gets no error.
 After space has returned and the server has restarted, it gets the right data, and the pending write completes.
+
+The stall is open again as [738](738-unwritable-storage-stalls-all-nodes.md).

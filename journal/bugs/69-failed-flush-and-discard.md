@@ -68,3 +68,5 @@ A fix needs a durable second place for the block, which the format of a raw devi
 The remainder is a stall that changes nothing, whereas the only alternative that was built lost a returned call. It is wider than on ext4, where one bad block need not stop unrelated calls.
 An image file with an intent log avoids it. A raw device has no log, so there the array must remap the block.
 `DiskErrorTest.CallsWaitWhileABlockIsUnwritableAndLoseNothing` replaces the expected failure. No call fails during the fault, all complete after it, and their results survive a kill of every process.
+
+The stall is open again as [738](738-unwritable-storage-stalls-all-nodes.md).

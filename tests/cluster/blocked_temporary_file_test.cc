@@ -1,7 +1,6 @@
 // The filesystem of a node's temporary files blocks writes.
 
 #include <fmt/format.h>
-#include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -10,22 +9,11 @@
 #include <barrier>
 
 #include "cluster/directory_streams.h"
+#include "cluster/system_call_filter.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
 namespace {
-
-// Blocks each pwrite of this thread and its future children until the returned seccomp listener is
-// closed. The listener is readable while a call is blocked, and empty without CAP_SYS_ADMIN.
-FileDescriptor block_pwrite_calls() {
-  sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_pwrite64, 0, 1),
-                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
-                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
-  const sock_fprog program{std::size(instructions), instructions};
-  return FileDescriptor(static_cast<int>(
-      syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &program)));
-}
 
 // The filter has the effect of a frozen /tmp on node 1, without a mount namespace.
 class BlockedTemporaryFileTest : public FaultFixture {
@@ -38,7 +26,7 @@ class BlockedTemporaryFileTest : public FaultFixture {
     // The node is killed when the thread that has started it exits.
     parent_thread_ =
         std::jthread([this, promise = std::move(promise)](const std::stop_token& token) mutable {
-          FileDescriptor new_listener = block_pwrite_calls();
+          FileDescriptor new_listener = intercept_system_call(SYS_pwrite64);
           start_node(1);
           promise.set_value(std::move(new_listener));
           while (!token.stop_requested()) {

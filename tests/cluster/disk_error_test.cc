@@ -133,7 +133,7 @@ TEST_F(DiskErrorTest, RestartsFailUntilAFlushHasSpaceAndCallsThenResume) {
 }
 
 // Full copy-on-write storage fails the flush of an overwrite.
-TEST_F(DiskErrorTest, ReadersWaitWhileAFlushHasNoSpaceAndLoseNothing) {
+TEST_F(DiskErrorTest, ReadersContinueWhileAFlushHasNoSpaceAndLoseNothing) {
   Subprocess& server = start_cluster_with_child_server();
   disk->inject_fault({.operation = kFlush, .error = ENOSPC});
   const BackgroundCall writer = start_write(get_mount(0) / "new");
@@ -142,7 +142,7 @@ TEST_F(DiskErrorTest, ReadersWaitWhileAFlushHasNoSpaceAndLoseNothing) {
     EXPECT_EQ(read_file(get_mount(1) / "file"), "data");
     return 0;
   });
-  EXPECT_EQ(wait_for_result(reader, 3s), kStillBlocked);  // Longer than a lease.
+  const bool has_read = wait_for_result(reader, 3s) != kStillBlocked;
   disk->clear_fault();
   start_block_server();
   EXPECT_EQ(wait_for_result(reader, 60s), 0);
@@ -150,9 +150,10 @@ TEST_F(DiskErrorTest, ReadersWaitWhileAFlushHasNoSpaceAndLoseNothing) {
   for (const char* name : {"file", "other", "new"}) {
     EXPECT_EQ(read_file(get_mount(1) / name), "data");
   }
+  EXPECT_KNOWN_BUG(738, has_read);
 }
 
-TEST_F(DiskErrorTest, CallsWaitWhileABlockIsUnwritableAndLoseNothing) {
+TEST_F(DiskErrorTest, UnwritableBlockStallsNoUnrelatedCallAndLosesNothing) {
   constexpr size_t kFileCount = 100;
   start_cluster_on_disk();
   const Path directory = get_mount(1) / "unrelated";
@@ -168,7 +169,7 @@ TEST_F(DiskErrorTest, CallsWaitWhileABlockIsUnwritableAndLoseNothing) {
     }
     return 0;
   });
-  EXPECT_THAT(wait_for_result(writer, 3s), testing::AnyOf(0, kStillBlocked));
+  const bool has_written = wait_for_result(writer) != kStillBlocked;
   disk->clear_fault();
   ASSERT_EQ(wait_for_result(mode_change, 60s), 0);
   ASSERT_EQ(wait_for_result(writer, 60s), 0);
@@ -179,6 +180,7 @@ TEST_F(DiskErrorTest, CallsWaitWhileABlockIsUnwritableAndLoseNothing) {
   for (size_t index = 0; index < kFileCount; ++index) {
     EXPECT_EQ(read_file(directory / std::to_string(index)), "data");
   }
+  EXPECT_INTERMITTENT_BUG(738, has_written);
 }
 
 TEST_F(DiskErrorTest, FailedDiscardFencesNoNode) {

@@ -177,6 +177,19 @@ TEST_F(PendingCreateTest, CreatesInOneDirectoryWaitTogetherAndStayHidden) {
   }
 }
 
+TEST_F(PendingCreateTest, InotifyReportsNoCreateThatAPowerLossHasUndone) {
+  const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  const BackgroundCall call = start_lost_create([&] {
+    EXPECT_GE(inotify_add_watch(events.get(), (get_mount(0) / "directory").c_str(), IN_CREATE), 0);
+  });
+  std::array<char, kBlockBytes> buffer{};
+  const bool has_event =
+      wait_until([&] { return read(events.get(), buffer.data(), buffer.size()) > 0; });
+  start_block_server();
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_KNOWN_BUG(731, !has_event);
+}
+
 TEST_F(PendingCreateTest, CreateThatThePowerLossOfTheArrayLosesRunsAgain) {
   const BackgroundCall call = start_lost_create();
   start_block_server();

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cluster/hidden_callers.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -223,6 +224,14 @@ TEST_F(SharedLinkCountTest, DeliveryByLinkAndUnlinkNeedsNoHelperThread) {
     deliver(std::to_string(index));
   }
   EXPECT_EQ(query_counter("node-0", "fuse.permission_update_attempts"), attempt_count);
+}
+
+TEST_F(SharedLinkCountTest, StatxWithoutSyncShowsTheRealLinkCount) {
+  write_file(local / "file", "");
+  const FileDescriptor file = open_file(local / "file", O_PATH);
+  fs::create_hard_link(local / "file", local / "link");
+  ASSERT_EQ(get_status(local / "link").st_nlink, 2);
+  EXPECT_KNOWN_BUG(731, get_cached_link_count(file) == 2);
 }
 
 TEST_F(SharedLinkCountTest, RestartKeepsTheRaisedLinkCount) {

@@ -67,5 +67,42 @@ TEST_F(SizeUpdateRestartTest, RestartUpdatesEachIdleOpenFileOnce) {
   EXPECT_LT(count_updates(), 2 * kIdleFileCount);
 }
 
+TEST_F(SizeUpdateRestartTest, IdleOpenFilesDoNotSlowTheCallsAfterARestart) {
+  constexpr size_t kHolderCount = 10;
+  constexpr size_t kFilesPerHolder = 900;
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  std::promise<void> release_signal;  // Its destruction ends the holders' wait.
+  const std::shared_future<void> is_released = release_signal.get_future();
+  const auto ready_count = std::make_shared<std::atomic<size_t>>();
+  for (size_t holder = 0; holder < kHolderCount; ++holder) {
+    start_call([=, directory = get_mount(0) / std::to_string(holder)] {
+      std::filesystem::create_directory(directory);
+      std::vector<FileDescriptor> files;
+      while (files.size() < kFilesPerHolder) {
+        files.push_back(open_file(directory / std::to_string(files.size()), O_RDWR | O_CREAT));
+      }
+      ++*ready_count;
+      is_released.wait();
+      return 0;
+    });
+  }
+  ASSERT_TRUE(wait_until([&] { return *ready_count == kHolderCount; }, 240s));
+  const auto measure_deliveries = [&] {
+    write_file(get_mount(0) / "message", "data");  // Waits for the node.
+    const auto start_time = std::chrono::steady_clock::now();
+    for (int index = 0; index < 20; ++index) {
+      write_file(get_mount(0) / "temporary", "data");
+      std::filesystem::rename(get_mount(0) / "temporary", get_mount(0) / "message");
+    }
+    return std::chrono::steady_clock::now() - start_time;
+  };
+  const auto normal_duration = measure_deliveries();
+  crash_node_process("node-0");
+  const auto duration = measure_deliveries();
+  kill_processes({"node-0"});
+  EXPECT_INTERMITTENT_BUG(749, duration <= 5 * normal_duration)
+      << duration / 1ms << " ms instead of " << normal_duration / 1ms;
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -6,6 +6,7 @@
 
 #include "cluster/local_cluster.h"
 #include "cluster/loop_device.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -315,6 +316,21 @@ TEST_F(SnapshotTest, RefusalsNameTheirCauseAndChangeNothing) {
                        std::to_string(get_free_bytes(storage / "xfs") - 32 * kMebibyte), filler});
   expect_refusal({"create", "other"}, "delete a snapshot or enlarge");
   remove(filler);
+}
+
+// The snapshot itself needs almost no space, and the volume is idle.
+TEST_F(SnapshotTest, NeedsLessFreeSpaceThanTheImageOccupies) {
+  const uint64_t image_bytes = get_status(storage / "xfs/volume.img").st_blocks * kSectorBytes;
+  const Path filler = storage / "xfs/filler";
+  run_checked_command({"fallocate", "--length",
+                       std::to_string(get_free_bytes(storage / "xfs") - image_bytes * 3 / 4),
+                       filler});
+  const ProcessResult result = run_command(make_snapshot_command({"create", "daily"}));
+  remove(filler);
+  if (result.exit_code != 0) {
+    ASSERT_THAT(result.error_output, HasSubstr("delete a snapshot or enlarge"));
+  }
+  EXPECT_KNOWN_BUG(761, result.exit_code == 0);
 }
 
 }  // namespace

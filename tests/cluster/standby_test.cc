@@ -2,11 +2,14 @@
 // are read from docs/standby.md, and the command line of the server from its unit.
 
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 
 #include <boost/algorithm/string/replace.hpp>
 
 #include "cluster/loop_device.h"
 #include "cluster/next_build.h"
+#include "cluster/system_call_filter.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -226,6 +229,50 @@ TEST_F(StandbyTest, ReadOnlyDeviceFencesNobody) {
   wait_for_status(fmt::format("cannot take over: its device {} is read-only", devices[1].string()));
   kill_processes({"block"});
   EXPECT_FALSE(wait_until([&] { return exists(fenced_hosts_path); }, 2s));
+}
+
+TEST_F(StandbyTest, DeviceThatRejectsWritesFencesNobody) {
+  std::jthread([&] {
+    ASSERT_EQ(filter_system_call(SYS_pwritev2, SECCOMP_RET_ERRNO | EIO), 0);
+    run_script(1, "systemctl start tandemfs-standby");
+  }).join();
+  wait_for_status("standby: " + addresses[1]);
+  kill_processes({"block"});
+  EXPECT_KNOWN_BUG(744, !wait_until([&] { return exists(fenced_hosts_path); }));
+}
+
+TEST_F(StandbyTest, OwnerWithASlowFinalSyncIsNotFenced) {
+  run_script(0, "systemctl stop tandemfs-block-server");
+  std::atomic<bool> should_delay_sync = false;
+  std::promise<void> start_signal;
+  const std::jthread sync_interceptor([&](const std::stop_token& stop) {
+    const FileDescriptor listener = intercept_system_call(SYS_fdatasync);
+    run_script(0, "systemctl start tandemfs-standby");
+    start_signal.set_value();
+    while (!stop.stop_requested()) {
+      pollfd event{.fd = listener.get(), .events = POLLIN};
+      seccomp_notif call{};
+      if (poll(&event, 1, 10) == 1 && ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_RECV, &call) == 0) {
+        std::this_thread::sleep_for(should_delay_sync ? 3s : 0s);
+        seccomp_notif_resp response{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+        ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_SEND, &response);
+      }
+    }
+  });
+  start_signal.get_future().wait();
+  expect_call_completes();
+  run_script(1, "systemctl start tandemfs-standby");
+  wait_for_roles(/*owner=*/0);
+  std::filesystem::remove(fenced_hosts_path);
+
+  std::this_thread::sleep_for(
+      1s);  // The standby waits longer for an owner that it has not seen serve.
+  should_delay_sync = true;
+  terminate_process("block");
+  const bool has_fenced = exists(fenced_hosts_path);
+  enable_fence();
+  expect_call_completes();
+  EXPECT_INTERMITTENT_BUG(745, !has_fenced);
 }
 
 TEST_F(StandbyTest, CopyOfTheDeviceFencesNobody) {

@@ -6,28 +6,34 @@
 #include <boost/scope_exit.hpp>
 
 #include "cluster/mapping_fixture.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
 
 using UnreachableMountTest = ClusterTest;
 
-TEST_F(UnreachableMountTest, ChangedModeGivesEioUntilTheMountIsReachable) {
+TEST_F(UnreachableMountTest, RemoteChangeOfTheModeFailsNoLookup) {
   start_cluster({.node_count = 2, .lock_server_count = 1});
   write_file(get_mount(0) / "changed", "data");
   write_file(get_mount(0) / "unchanged", "data");
   const FileDescriptor root = open_file(get_mount(1), O_PATH);
   const FileDescriptor changed = open_file(get_mount(1) / "changed", O_RDONLY);
+  int stat_error = 0;
+  int lookup_error = 0;
   {
     ASSERT_EQ(mount("cover", get_mount(1).c_str(), "tmpfs", 0, nullptr), 0);
     BOOST_SCOPE_EXIT_ALL(&) { EXPECT_EQ(umount2(get_mount(1).c_str(), MNT_DETACH), 0); };
     ASSERT_EQ(chmod((get_mount(0) / "changed").c_str(), 0400), 0);
     struct stat status{};
-    EXPECT_EQ(get_errno(fstat(changed.get(), &status)), EIO);
-    EXPECT_EQ(get_errno(faccessat(root.get(), "changed", R_OK, 0)), EIO);
+    stat_error = get_errno(fstat(changed.get(), &status));
+    EXPECT_TRUE(stat_error == EIO || status.st_mode == (S_IFREG | 0400)) << stat_error;
+    lookup_error = get_errno(faccessat(root.get(), "changed", R_OK, 0));
+    EXPECT_THAT(lookup_error, testing::AnyOf(0, EIO));
     EXPECT_EQ(get_errno(faccessat(root.get(), "unchanged", R_OK, 0)), 0);
   }
   EXPECT_EQ(get_status(changed).st_mode, S_IFREG | 0400);
+  EXPECT_KNOWN_BUG(725, stat_error == 0 && lookup_error == 0);
 }
 
 TEST_F(UnreachableMountTest, SizeInTheKernelOnlyRisesAndReadsStayRight) {

@@ -214,6 +214,20 @@ TEST_F(UpgradeTest, InterruptedReloadIsCancelled) {
   expect_mount_to_work(own_version);
 }
 
+TEST_F(UpgradeTest, PowerFenceSparesANodeThatIsUpgradedAfterTheServers) {
+  const Path record_path = get_directory() / "power-fence-call";
+  write_file(get_config_path(), "power_fence_command = ['/bin/sh', '-c', ': >$0; exit 1', '" +
+                                    record_path.string() + "']\n" + read_file(get_config_path()));
+  terminate_process("node-0");
+  install_file(installed_program,
+               make_next_build([](Versions& versions) { ++versions.lock_protocol; }));
+  replace_server("lock-0", {"lock-server", "--id", "0"});
+  start_node(0, {}, use_installed_program);  // It replays the journal of node 1.
+  ASSERT_TRUE(wait_for_log("node-1", "upgrade the older side"));
+  const bool has_fenced = wait_until([&] { return exists(record_path); });
+  EXPECT_KNOWN_BUG(746, !has_fenced);
+}
+
 // The parameter is the order in which the node, the lock server and the block server are upgraded.
 class ProtocolUpgradeTest : public UpgradeTest, public testing::WithParamInterface<const char*> {};
 

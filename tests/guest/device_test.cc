@@ -3,13 +3,15 @@
 #include <gtest/gtest.h>
 
 #include "cluster/local_cluster.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
 
 constexpr int kEmulatorCrashExitCode = 75;
 
-void expect_script_succeeds_in_guest(const std::string& script_name) {
+// Returns the script's output.
+std::string expect_script_succeeds_in_guest(const std::string& script_name) {
   const Path directory = TANDEMFS_GUEST_DIRECTORY;
   const CommandLine command = {directory / "run-command", "6.1", "--", directory / script_name,
                                make_tandemfs_command({}).front()};
@@ -18,6 +20,7 @@ void expect_script_succeeds_in_guest(const std::string& script_name) {
     result = run_command(command);
   }
   EXPECT_EQ(result.exit_code, 0) << result.output << result.error_output;
+  return result.output;
 }
 
 TEST(ThinDeviceTest, RemovalOfAFileReturnsItsBlocksToThePool) {
@@ -26,6 +29,15 @@ TEST(ThinDeviceTest, RemovalOfAFileReturnsItsBlocksToThePool) {
 
 TEST(ReservationTest, ArrayAcceptsOnlyTheWritesOfTheOwner) {
   expect_script_succeeds_in_guest("check-reservations");
+}
+
+// dm-delay refuses RWF_NOWAIT, as dm-multipath does.
+TEST(QueueDepthTest, WritesOverlapOnADeviceThatRefusesNonblockingRequests) {
+  const std::string label = "most writes in flight: ";
+  const std::string output = expect_script_succeeds_in_guest("measure-queue-depth");
+  ASSERT_THAT(output, testing::HasSubstr(label));
+  const int queue_depth = std::stoi(output.substr(output.find(label) + label.size()));
+  EXPECT_INTERMITTENT_BUG(643, queue_depth >= 5) << queue_depth;
 }
 
 }  // namespace
