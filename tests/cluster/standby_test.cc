@@ -312,6 +312,8 @@ TEST_F(ReleasedCopyTest, StandbyDoesNotServeIt) {
 
 TEST_F(ReleasedCopyTest, UsageReadsOnlyTheBlockServerOfItsNode) {
   attach_released_copy();
+  // The script opens the log in the background.
+  write_file(get_directory() / "log/second-block.log", "");
   run_script(1, "systemctl start tandemfs-block-server");
   ASSERT_TRUE(wait_for_log("second-block", "with boot id"));
   for (int run = 0; run < 20; ++run) {
