@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A failed node still holds its locks. Run tandemfs status.
+      - alert: TandemfsNodeStalled
+        expr: tandemfs_node_is_admitted == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: This node has no admission, so its calls wait. Its log has the cause.
       - alert: TandemfsStandbyMissing
         expr: max(tandemfs_membership_is_standby_missing) > 0
         for: 5m
@@ -44,6 +50,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A read has failed its checksum. The node's log names the inode.
+      # It lasts until the node's process ends, which a repair requires.
+      - alert: TandemfsDamagedMetadata
+        expr: tandemfs_fs_corrupt_pages_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: This node has read a corrupt metadata page. Repair the volume with tandemfs fsck.
       - alert: TandemfsSlowRenames
         expr: >-
           histogram_quantile(0.99,

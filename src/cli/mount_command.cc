@@ -8,6 +8,7 @@
 #include "fuse/mount/mount.h"
 #include "fuse/process/node_privileges.h"
 #include "fuse/restart/supervisor.h"
+#include "membership/membership_client.h"
 
 namespace tandemfs {
 namespace {
@@ -78,6 +79,7 @@ Result<int> run_mount_command(const Arguments& arguments) {
   std::optional<ReceivedHandover> handover = take_handover();
   const auto [settings, fuse_options, key, copy] = TRY(wait_for_configuration(arguments, handover));
   const auto run_node = [&](SupervisorLink& link) {
+    initialize_admission_gauge();
     return report_status(run_as_daemon(settings, MetricsPortOffset::kNode, arguments.node_id, [&] {
       return run_mount(key,
                        {.cluster = settings.cluster,

@@ -15,7 +15,7 @@ struct KnownGeometry {
   bool operator==(const KnownGeometry&) const = default;
 };
 
-// What one lock server knows of a connected node that has an admission.
+// What one lock server knows of a connected node that has an admission or is rejoining.
 struct MemberReport {
   uint32_t node_id = 0;
   uint32_t join_token = 0;
@@ -23,6 +23,7 @@ struct MemberReport {
   // Until the node is fenced without a further heartbeat. Negative unless the server is the
   // coordinator.
   int64_t remaining_lease_ns = -1;
+  uint64_t is_rejoining = 0;
   KnownGeometry geometry;
   ClockReport clock;
   FixedText<64> address;

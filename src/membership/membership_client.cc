@@ -79,6 +79,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   void abandon(std::string_view reason, bool holds_file_locks) override {
     set_keeps_file_locks(holds_file_locks && !is_absent());
     abandonment_reason_ = FixedText<160>(reason);
+    is_rejoining_ = true;
     identity_.may_have_lease = false;
     increment_join_count();
     set_state(PeerState::kIdleNode);
@@ -276,6 +277,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .machine = config_.machine,
             .last_admission = identity_.last_admission,
             .expects_successor = expects_successor_,
+            .is_rejoining = is_rejoining_,
             .abandonment_reason = abandonment_reason_};
   }
 
@@ -307,6 +309,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       admission_ = identity_.last_admission = reply.admission;
       on_identity_change_(identity_);
       replaces_process_ = false;
+      is_rejoining_ = false;
       admission_gauge.set(1);
       state_changes_.notify_all();
     }
@@ -393,6 +396,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   bool replaces_process_ = false;
   bool is_cut_off_from_owner_ = false;
   bool expects_successor_ = false;
+  bool is_rejoining_ = false;
   bool keeps_file_locks_ = false;
   std::function<Duration()> get_array_round_trip_ = Duration::max;
   KnownGeometry geometry_;
@@ -419,6 +423,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
 };
 
 }  // namespace
+
+void initialize_admission_gauge() { admission_gauge.set(0); }
 
 std::unique_ptr<MembershipClient> MembershipClient::create(Network& network, ClusterConfig config,
                                                            uint32_t node_id, ReplayFunction replay,

@@ -16,6 +16,10 @@ using ReplayFunction = std::function<Task<Status>(BlockDevice&, std::optional<ui
 // Fails with EUCLEAN if durable records are lost.
 using RestoreFunction = std::function<Task<Status>(BlockDevice&)>;
 
+// Exports node.is_admitted as 0. A process has no client until it has read the volume, and the
+// callers of the mounts that it has inherited wait meanwhile.
+void initialize_admission_gauge();
+
 // A node process's link to the coordinator. It outlives the node's admissions, and replays
 // journals on the coordinator's request whether or not the node is currently admitted.
 class MembershipClient {

@@ -97,7 +97,9 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   std::vector<MemberReport> report_members() override {
     std::vector<MemberReport> reports;
     for (const auto& [peer_id, peer] : peers_.get_peers()) {
-      if (!peer.is_node() || peer.heartbeat.state != PeerState::kMember) {
+      const bool is_rejoining = peer.heartbeat.is_rejoining != 0 &&
+                                peers_.has_heartbeat_within(peer, timing_.peer_timeout);
+      if (!peer.is_node() || (peer.heartbeat.state != PeerState::kMember && !is_rejoining)) {
         continue;
       }
       const auto lease = coordinator_ ? coordinator_->get_remaining_lease(peer) : std::nullopt;
@@ -106,6 +108,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
            .join_token = peer.heartbeat.get_join_token(),
            .heartbeat_age_ns = (peers_.get_listening_time() - peer.heartbeat_time).count(),
            .remaining_lease_ns = lease ? lease->count() : -1,
+           .is_rejoining = is_rejoining,
            .geometry = peer.heartbeat.geometry,
            .clock = peer.heartbeat.clock,
            .address = FixedText<64>(peer.stream->get_peer_name()),
@@ -335,7 +338,10 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     CO_TRY(co_await (*array)->extend(0));  // The volume may have grown since the handshake.
     const Result<Superblock> superblock = decode_superblock(sector, (*array)->get_size());
     if (!superblock) {
-      fail(superblock.error());
+      // Once a volume has been read, this is one block server's device, which another can replace.
+      if (marks_.get_report().attached_boot_id == 0) {
+        fail(superblock.error());
+      }
       co_return tl::unexpected(superblock.error());
     }
     const uint64_t incarnation = decode_incarnation(

@@ -119,7 +119,8 @@ struct Heartbeat {
   ClockReport clock;                // Of a node.
   MachineIdentity machine;          // Of a node.
   Registration last_admission;      // Of a node: zeros before the first of this process.
-  uint64_t expects_successor = 0;   // Of a node that will reconnect, as after a reload.
+  uint32_t expects_successor = 0;   // Of a node that will reconnect, as after a reload.
+  uint32_t is_rejoining = 0;        // Of a node, from an abandonment until its next admission.
   FixedText<160> abandonment_reason;
   ProgramVersion program_version = get_program_version();
 

@@ -12,6 +12,8 @@ tests:
       - {series: tandemfs_membership_lease_expiries_total, values: 3x20}
       - {series: tandemfs_membership_power_fence_failures_total, values: 3x20}
       - {series: tandemfs_fs_data_checksum_errors_total, values: 0x20}
+      - {series: tandemfs_fs_corrupt_pages_total, values: 0x20}
+      - {series: tandemfs_node_is_admitted, values: 1x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="0.01"}', values: 0+60x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="+Inf"}', values: 0+60x20}
       - {series: 'node_filesystem_avail_bytes{fstype="fuse.tandemfs"}', values: 11x20}
@@ -28,6 +30,8 @@ tests:
       - {series: tandemfs_membership_lease_expiries_total, values: 0+1x20}
       - {series: tandemfs_membership_power_fence_failures_total, values: 0+1x20}
       - {series: tandemfs_fs_data_checksum_errors_total, values: 0+1x20}
+      - {series: tandemfs_fs_corrupt_pages_total, values: 1x20}
+      - {series: tandemfs_node_is_admitted, values: 0x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="0.01"}', values: 0+50x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="1"}', values: 0+60x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="+Inf"}', values: 0+60x20}
@@ -36,7 +40,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{labels: '{}', value: 9}]
+        exp_samples: [{labels: '{}', value: 11}]
   - name: processes that cannot be scraped raise the two alerts of an outage
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

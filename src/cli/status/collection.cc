@@ -74,7 +74,8 @@ Json describe_nodes(const std::vector<Reply>& replies, const View& view) {
   std::map<uint32_t, MemberReport> members;
   for (const Reply& reply : replies) {
     for (const MemberReport& member : reply ? reply->members : std::vector<MemberReport>()) {
-      if (!members.contains(member.node_id) || member.remaining_lease_ns >= 0) {
+      if (member.is_rejoining == 0 &&
+          (!members.contains(member.node_id) || member.remaining_lease_ns >= 0)) {
         members[member.node_id] = member;
       }
     }
@@ -149,6 +150,14 @@ Json describe_recovery(const RecoveryEntry& entry) {
   return recovery;
 }
 
+bool is_node_rejoining(const std::vector<Reply>& replies, uint32_t node_id) {
+  return std::ranges::any_of(replies, [=](const Reply& reply) {
+    return reply && std::ranges::any_of(reply->members, [=](const MemberReport& member) {
+             return member.node_id == node_id && member.is_rejoining != 0;
+           });
+  });
+}
+
 // Returns the reasons for which calls cannot complete now, as far as the lock servers know them.
 Json list_problems(const ClusterConfig& config, const std::vector<Reply>& replies,
                    const View& view) {
@@ -185,6 +194,9 @@ Json list_problems(const ClusterConfig& config, const std::vector<Reply>& replie
     const NodeState state = view.nodes[id].state;
     if (state != NodeState::kAbsent && state != NodeState::kActive) {
       problems.push_back(fmt::format("node {} is recovering", id));
+    } else if (state == NodeState::kAbsent && is_node_rejoining(replies, id)) {
+      problems.push_back(
+          fmt::format("node {} is mounted and has not rejoined; its log has the cause", id));
     }
   }
   return problems;

@@ -195,7 +195,7 @@ class VolumeGrower {
     }
     for (const auto& reply : co_await query_all_lock_servers(network_, config_, kServerTimeout)) {
       for (const MemberReport& member : reply ? reply->members : std::vector<MemberReport>()) {
-        if (member.join_token == record->join_tokens[member.node_id] &&
+        if (member.is_rejoining == 0 && member.join_token == record->join_tokens[member.node_id] &&
             member.geometry.*count >= chunk_count) {
           std::erase(node_ids, member.node_id);
         }

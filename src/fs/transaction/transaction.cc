@@ -18,6 +18,7 @@ namespace tandemfs {
 namespace {
 
 Counter restart_count("fs.transaction_restarts");
+Counter corrupt_page_count("fs.corrupt_pages");
 Counter retry_count("fs.retries_from_lock_queue");
 Counter coalesced_rename_count("fs.absorbed_renames");
 Counter abandoned_wait_count("fs.abandoned_absorption_waits");
@@ -76,6 +77,7 @@ Task<> close_when_contended(const LockGuard& guard, TaskScope& scope) {
 tl::unexpected<Error> report_corrupt_page(uint64_t address) {
   std::string message = fmt::format("{0} at offset {1} ({1:#x})", kCorruptionMessage, address);
   spdlog::error("{}; run tandemfs fsck", message);
+  corrupt_page_count.add();
   return make_error(EIO, std::move(message));
 }
 
