@@ -58,4 +58,4 @@ directly after the table is restored. No directed test has that order.
 
 ## Cost
 
-The restart memory takes 0.5 GiB more address space, and about 800 bytes for each thread whose last request was part of a walk. Its layout has changed.
+The restart memory takes 0.5 GiB more address space, and about 800 bytes for each thread whose last request was part of a walk. Its layout has changed. In one profile of deliveries on a busy machine, the new records took about 0.7% of the node's CPU time.

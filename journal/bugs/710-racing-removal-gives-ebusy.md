@@ -14,4 +14,5 @@
 
 **What remains.** Another node would detach the mounts on or below the directory, and a caller whose kernel stack a security module hides cannot be recognized. Both still get EBUSY for a second race.
 
-**Failed attempts and wrong guesses.** Two were rejected on reading. A cluster lock from the lookup to the RENAME would be held while the caller waits for kernel locks. ENOENT is wrong if the name was exchanged, and never absent.
+**Failed attempts and wrong guesses.** The first fix spared every directory with the name of any mount point, such as `2`, so round 319 of the seeded crash test still got EBUSY. It now compares paths.
+Two others were rejected on reading. A cluster lock from the lookup to the RENAME would be held while the caller waits for kernel locks. ENOENT is wrong if the name was exchanged, and never absent.

@@ -263,22 +263,23 @@ TEST_F(CrashPointTest, LoserOfAClaimFindsNoSource) {
 
 // The first exchange restarts the call, and the second follows a lookup of the restarted call.
 TEST_F(CrashPointTest, RmdirSucceedsAfterTwoExchangesOfItsDirectory) {
+  static constexpr const char* kVictim = "0";  // Also the name of an unrelated mount point.
   run_at_each_point([&](size_t index) {
     const Path base = std::to_string(index);
     std::vector<FileDescriptor> directories;
-    for (const char* const name : {"victim", "first", "second"}) {
+    for (const char* const name : {kVictim, "first", "second"}) {
       create_directories(local / base / name);
       directories.push_back(open_file(local / base / name, O_PATH));
     }
     const FileDescriptor parent = open_file(local / base, O_PATH);
     const auto remove_during_exchange = [&] {
       // The kernel takes this lock after the call's lookups, and before it sends RMDIR.
-      std::optional<KernelDirectoryLock> lock(local / base / "victim");
+      std::optional<KernelDirectoryLock> lock(local / base / kVictim);
       auto removal = std::async(std::launch::async, [&] {
-        return get_errno(unlinkat(parent.get(), "victim", AT_REMOVEDIR));
+        return get_errno(unlinkat(parent.get(), kVictim, AT_REMOVEDIR));
       });
       EXPECT_TRUE(wait_for_thread('D', "rmdir"));
-      auto exchange = start_remote_rename(base / "first", base / "victim", RENAME_EXCHANGE);
+      auto exchange = start_remote_rename(base / "first", base / kVictim, RENAME_EXCHANGE);
       lock.reset();
       EXPECT_EQ(removal.get(), 0);
       EXPECT_EQ(exchange.get(), 0);
@@ -291,7 +292,7 @@ TEST_F(CrashPointTest, RmdirSucceedsAfterTwoExchangesOfItsDirectory) {
     const bool has_crashed =
         run_with_outage(select_point(is_restarted_lookup, index), remove_during_exchange, [&] {
           EXPECT_THAT(
-              try_rename(remote / base / "second", remote / base / "victim", RENAME_EXCHANGE),
+              try_rename(remote / base / "second", remote / base / kVictim, RENAME_EXCHANGE),
               testing::AnyOf(0, ENOENT));
         });
     const auto is_usable = [](const FileDescriptor& directory) {

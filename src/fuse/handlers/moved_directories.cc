@@ -33,6 +33,16 @@ std::filesystem::path find_entry_path(const NodeTable& nodes, EntryName entry) {
   return "/" / path;
 }
 
+// Whether the thread's or the node's namespace may have a mount on the dentry at `entry`.
+bool may_have_mount_on(const MountContext& context, pid_t thread_id, EntryName entry) {
+  const std::string path = find_entry_path(context.nodes, entry);
+  return std::ranges::any_of(std::array{thread_id, getpid()}, [&](pid_t id) {
+    const std::vector<MountEntry> mounts = read_mount_table(id);
+    return mounts.empty() ||
+           std::ranges::count(list_submount_paths(mounts, context.get_device_number()), path) != 0;
+  });
+}
+
 // A caller can sleep between a reply with `node` and the attachment of its dentry only to allocate
 // the inode (fuse_iget). An invalidation fails until that exists.
 Task<> wait_for_kernel_inode(MountContext& context, NodeId node) {
@@ -246,9 +256,8 @@ ReadyOrTask<bool> MovedDirectories::needs_private_node(pid_t thread_id, EntryNam
 Task<bool> MovedDirectories::confirm_private_node(pid_t thread_id, EntryName entry) {
   const bool is_needed = co_await context_.rename_guard.is_lookup_for_removal(thread_id) ||
                          co_await is_source_above_target(thread_id, entry);
-  const std::string name(entry.name);
   co_return is_needed && !has_mount_below(context_, thread_id, entry) &&
-      !may_have_mount_point(thread_id, {&name, 1});
+      !may_have_mount_on(context_, thread_id, entry);
 }
 
 // Only the directory at which the target's path starts has had no lookup that RenameGuard has
