@@ -29,5 +29,6 @@ Setting the flag before the append would also work. It would keep a lock-free ar
 **Test.** `PreemptionTest` runs five writers in both durability modes, and compares the state after kills, power losses and snapshots with what was committed.
 In the build with planted bugs, seeded delays precede each lock, unlock, append, commit and step of a checkpoint. `planted.Preemption` found the planted bug in 0.3 s.
 The delays are seeded, but the kernel's scheduling is not, so a run does not repeat exactly.
+Its first version failed once under load, with a log that did not fit its image: the in-memory file ignored the write gate, so the snapshot had held nothing.
 
 **Cost.** Each checkpoint takes up to 2,048 locks twice, and reads every page's descriptor once. A descriptor has 8 more bytes.

@@ -76,6 +76,15 @@ class LossyFile final : public File {
 
  protected:
   Status write_data(uint64_t offset, ByteSpan data, Durability durability) override {
+    return run_gated_write([&] { return store_data(offset, data, durability); });
+  }
+  Status sync_data() override {
+    const std::lock_guard lock(disk_.mutex);
+    return make_durable(0, get_size());
+  }
+
+ private:
+  Status store_data(uint64_t offset, ByteSpan data, Durability durability) {
     const std::lock_guard lock(disk_.mutex);
     if (offset <= unwritable_offset_ && unwritable_offset_ < offset + data.size()) {
       return make_error(EIO);
@@ -93,12 +102,7 @@ class LossyFile final : public File {
     }
     return durability == Durability::kVolatile ? Status() : make_durable(offset, data.size());
   }
-  Status sync_data() override {
-    const std::lock_guard lock(disk_.mutex);
-    return make_durable(0, get_size());
-  }
 
- private:
   Status notify(bool is_sync) {
     return disk_.on_request ? disk_.on_request(*this, is_sync) : Status();
   }
