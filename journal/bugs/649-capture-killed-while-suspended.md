@@ -9,4 +9,6 @@ SIGTERM was rejected: LVM blocks it meanwhile, but a script around `dmsetup susp
 
 **Test.** `SnapshotTest.SlowCapturesAreAbandonedAndFenceNobody` requires that the program has undone its suspension. Its capture now takes 3 s instead of 60 s, since it is awaited.
 
-**Cost.** A late `create` fails only when its program exits. That is still killed after 5 minutes, or if `snapshot create` itself is.
+**Cost.** A late `create` fails only when its program exits. That is still killed after 5 minutes, or by SIGKILL to `snapshot create`.
+
+A second tester showed the same stall after Ctrl-C or SIGTERM. Those signals now wait for the capture, and the unit sends its own only to `snapshot create`. `TerminatedCreateLetsItsProgramFinish` tests it.

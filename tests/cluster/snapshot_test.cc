@@ -289,6 +289,17 @@ TEST_F(SnapshotTest, SlowCapturesAreAbandonedAndFenceNobody) {
   EXPECT_THAT(query_status().at("recoveries"), IsEmpty());
 }
 
+TEST_F(SnapshotTest, TerminatedCreateLetsItsProgramFinish) {
+  use_snapshot_program();
+  write_file(storage / "xfs/delay", "");
+  Subprocess create(make_snapshot_command({"create", "terminated"}));
+  ASSERT_TRUE(wait_until([&] { return exists(storage / "xfs/suspended"); }));
+  create.send_signal(SIGTERM);
+  EXPECT_NE(create.wait_for_exit().exit_code, 0);
+  EXPECT_FALSE(exists(storage / "xfs/suspended"));
+  EXPECT_THAT(list_snapshots(), IsEmpty());
+}
+
 TEST_F(SnapshotTest, RetentionDeletesOnlyTheOldestAutomaticSnapshots) {
   for (const char* name : {"manual", "auto-b", "auto-a"}) {
     run_snapshot({"create", name});

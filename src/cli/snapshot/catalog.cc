@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <csignal>
 #include <random>
 #include <thread>
 
@@ -54,6 +55,25 @@ Result<std::string> read_capture_name(const Path& snapshot_directory) {
   // A capture of an earlier release has the name of its snapshot.
   return exists(path) ? read_text_file(path) : snapshot_directory.filename().string();
 }
+
+// Defers the signals that ask this process to end, because its end kills the capture.
+class SignalBlock {
+ public:
+  SignalBlock() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) {
+      sigaddset(&signals, signal_number);
+    }
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_signals_);
+  }
+  SignalBlock(const SignalBlock&) = delete;
+  SignalBlock& operator=(const SignalBlock&) = delete;
+  ~SignalBlock() { pthread_sigmask(SIG_SETMASK, &previous_signals_, nullptr); }
+
+ private:
+  sigset_t previous_signals_{};
+};
 
 Task<> store_status(Task<Status> task, std::optional<Status>& status, Event& has_ended) {
   status = co_await task;
@@ -216,6 +236,7 @@ Result<FileDescriptor> SnapshotCatalog::begin_change() const {
 Status SnapshotCatalog::capture_volume(const std::string& name, const Path& snapshot_image) const {
   uint64_t boot_id = 0;
   {
+    const SignalBlock signal_block;
     EventLoop loop(TRY(load_cluster_key(settings_)));
     boot_id = TRY(loop.run(capture_with_held_writes(
         loop, settings_.cluster, storage_->capture_image(loop, name, snapshot_image),
