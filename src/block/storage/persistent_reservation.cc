@@ -6,6 +6,8 @@
 #include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
@@ -34,6 +36,7 @@ Result<std::vector<FileDescriptor>> open_paths(const File& image) {
         paths.push_back("/dev" / entry.path().filename());
       }
     }
+    std::ranges::sort(paths);
   }
   Status status = make_error(EOPNOTSUPP, "it is not a whole SCSI, NVMe or multipath disk");
   std::vector<FileDescriptor> descriptors;
