@@ -53,3 +53,9 @@ No safety rule has changed. `model/lease.pml` lets a takeover happen at any step
 
 A candidate replaces a running coordinator by a compare-and-write between two of its writes, which are L / 20 apart. The chance of each attempt falls with the
 candidate's round trip, and is zero near 100 ms. The tests cover up to 20 ms. If every lock server fails criterion 2, nodes get leases only intermittently, as before.
+
+## A changed limit
+
+`StarvedNodeTest` required a recovery within 2,500 ms on 8 seeds. The new pings shift every seed, and one then took 2,526 ms, also for a node that never resumes.
+The limit had held by chance: 502501e2 exceeds it on 2 of 40 seeds, with 2,519 and 2,508 ms. The test now compares the starved node with a dead one on 40 seeds, and limits the dead one to 2,600 ms.
+An independent tester noted that the absolute limit has thus risen to 2,650 ms.
