@@ -73,8 +73,8 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
 void print_damaged_files(const DataReport& report) {
   for (const auto& [address, damage] : report.damaged_files) {
     const std::string description =
-        damage.block_count == 0
-            ? fmt::format("inode {}, {}", address / kSectorBytes, kLostDataDescription)
+        damage.lost_data_description != nullptr
+            ? fmt::format("inode {}, {}", address / kSectorBytes, damage.lost_data_description)
             : fmt::format("inode {}, {} blocks, the first at offset {}", address / kSectorBytes,
                           damage.block_count, damage.first_offset);
     for (const std::string& path : damage.paths) {

@@ -2,6 +2,15 @@
 
 namespace tandemfs {
 
+const char* describe_lost_data(const InodeFields& inode) {
+  if ((inode.flags & kInodeFlagDataLost) != 0) {
+    return "its buffered writes have been lost, or blocks in the repair of a full volume";
+  }
+  return (inode.flags & kInodeFlagBuffered) != 0 ? "its buffered writes have been lost, unless "
+                                                   "their node is waiting and still stores them"
+                                                 : nullptr;
+}
+
 Task<> verify_extents(BlockDevice& device, const Superblock& superblock, const InodeFields& inode,
                       std::span<const Extent> extents, DataCheck& check) {
   // Replay does not restore the blocks that a truncation has left.

@@ -44,9 +44,9 @@ struct ExtentWalk {
     if (data_check.is_damaged()) {
       report.damaged_files[inode_address] = {data_check.get_first_damaged_offset(),
                                              data_check.get_damaged_block_count()};
-    } else if (context.verifies_data && inode.link_count > 0 &&
-               (inode.flags & (kInodeFlagBuffered | kInodeFlagDataLost)) != 0) {
-      report.damaged_files[inode_address] = {};  // No buffer outlasts its block server.
+    } else if (const char* const description = describe_lost_data(inode);
+               description != nullptr && context.verifies_data && inode.link_count > 0) {
+      report.damaged_files[inode_address] = {.lost_data_description = description};
     }
   }
 

@@ -10,15 +10,12 @@
 
 namespace tandemfs {
 
-// Of a file with kInodeFlagDataLost.
-inline constexpr const char* kLostDataDescription =
-    "its buffered writes have been lost, or blocks in the repair of a full volume";
-
 // Blocks of one file that are unreadable or differ from their checksums.
 struct DataDamage {
   uint64_t first_offset = 0;
-  uint64_t block_count = 0;        // 0 for kLostDataDescription.
-  std::vector<std::string> paths;  // Empty if the file is not reachable from the root.
+  uint64_t block_count = 0;
+  const char* lost_data_description = nullptr;  // If set, it replaces those two.
+  std::vector<std::string> paths;               // Empty if the file is not reachable from the root.
 };
 
 struct DataReport {

@@ -44,5 +44,27 @@ TEST_F(LostBufferReportTest, ScrubAndFsckListAFileThatHasLostBufferedWrites) {
   }));
 }
 
+TEST_F(LostBufferReportTest, ScrubKeepsTheBufferedWritesOfAPausedNode) {
+  start_cluster(
+      {.node_count = 2, .lock_server_count = 1, .volume_size = "256M", .buffers_writes = true});
+  CommandLine command = make_tandemfs_command(
+      {"scrub", get_mount(1), "--state-directory", get_directory() / "scrub"});
+  command.insert(command.begin(), {"sh", "-c", R"(cat && exec "$@")", "sh"});
+  int attempt = 0;
+  EXPECT_TRUE(wait_until([&] {
+    // A later start would close the inherited descriptor, which ends the buffering.
+    Subprocess scrub(command);
+    const std::string name = "file" + std::to_string(++attempt);
+    const FileDescriptor file = open_file(get_mount(0) / name, O_WRONLY | O_CREAT | O_EXCL);
+    EXPECT_EQ(try_write(file, "data"), 0);
+    pause_process("node-0");
+    const ProcessResult result = scrub.wait_for_exit();
+    signal_process("node-0", SIGCONT);
+    EXPECT_EQ(get_errno(fsync(file.get())), 0);
+    EXPECT_EQ(read_file(get_mount(1) / name), "data");
+    return testing::Value(result.output, HasSubstr("unless their node is waiting"));
+  }));
+}
+
 }  // namespace
 }  // namespace tandemfs

@@ -5,6 +5,7 @@
 
 #include "format/inode_pages.h"
 #include "fs/buffer/block_io.h"
+#include "fs/data/write_buffers.h"
 
 namespace tandemfs {
 namespace {
@@ -57,18 +58,14 @@ Task<Result<Bytes>> lock_and_read(CoherenceContext& session, std::span<const Loc
   co_return content;
 }
 
-// Returns the file whose inode is the first range of `content`, if it may have buffered writes.
-std::optional<InodeId> find_buffered_file(const LockedRange& range, ByteSpan content,
-                                          uint64_t volume_id) {
+// Whether `range`, with which `content` starts, is the inode of a file with kInodeFlagBuffered.
+bool is_buffered_file(const LockedRange& range, ByteSpan content, uint64_t volume_id) {
   if (range.lock != make_resource(ResourceClass::kFile, range.address)) {
-    return std::nullopt;
+    return false;
   }
   const auto image = extract_image(content.first(range.length), range.address, volume_id);
   InodePage inode;
-  if (!image || !inode.decode_from(*image) || (inode.flags & kInodeFlagBuffered) == 0) {
-    return std::nullopt;
-  }
-  return InodeId{range.address / kSectorBytes, inode.generation, false};
+  return image && inode.decode_from(*image) && (inode.flags & kInodeFlagBuffered) != 0;
 }
 
 }  // namespace
@@ -98,12 +95,16 @@ Task<Result<Bytes>> VolumeInspector::read_under_locks(std::span<const LockedRang
     return lock_and_read(session, ranges);
   };
   Bytes content = CO_TRY(co_await sessions_.run_in_session(read_ranges));
-  const std::optional<InodeId> file =
-      ranges.empty() ? std::nullopt : find_buffered_file(ranges.front(), content, volume_id);
-  if (!file) {
+  if (ranges.empty() || !is_buffered_file(ranges.front(), content, volume_id)) {
     co_return content;
   }
-  std::ignore = co_await sessions_.get_node().end_write_buffering(*file);  // It may be gone.
+  // Unlike a call's use of the file, this marks no loss: a node that is away may still store it.
+  const ResourceId lock = ranges.front().lock;
+  co_await sessions_.get_node().write_buffers->finish_for_other_node(lock);
+  CO_TRY(co_await sessions_.run_in_session([lock](CoherenceContext& session) -> Task<Status> {
+    co_await session.broadcast_end_of_buffering(lock);
+    co_return {};
+  }));
   co_return co_await sessions_.run_in_session(read_ranges);
 }
 

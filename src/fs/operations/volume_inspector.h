@@ -30,7 +30,7 @@ class VolumeInspector {
   // Returns the concatenated ranges from the disk, as of a moment at which the node held all their
   // locks and their changes were at home. An unreadable range is filled with kUnreadableByte.
   // Fails with EINVAL for a misaligned range, or a lock that covers no page. If the first range
-  // is a file's inode, its buffering ends first.
+  // is a file's inode, a node that answers first stores its buffered writes.
   Task<Result<Bytes>> read_under_locks(std::span<const LockedRange> ranges);
 
  private:

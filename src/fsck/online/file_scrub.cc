@@ -7,7 +7,6 @@
 
 #include "format/xattr_page.h"
 #include "fsck/data_reader.h"
-#include "fsck/fsck.h"
 
 namespace tandemfs {
 namespace {
@@ -29,7 +28,7 @@ class FileScrub {
       : volume_(volume), address_(address), inode_(std::move(inode)), next_block_(next_block) {}
 
   Task<Result<FileScrubResult>> verify_until_stable() {
-    // This read makes the node find out whether the buffer still exists.
+    // This read makes a node that still has the buffer store it.
     if ((inode_.flags & kInodeFlagBuffered) != 0) {
       std::optional<Referrer> current = CO_TRY(read_under_lock(address_, 0));
       if (!current) {
@@ -93,8 +92,8 @@ class FileScrub {
   }
 
   Task<Result<Outcome>> verify_file() {
-    if ((inode_.flags & kInodeFlagDataLost) != 0) {
-      co_return report_damage(kLostDataDescription);
+    if (const char* const description = describe_lost_data(inode_)) {
+      co_return report_damage(description);
     }
     if (inode_.xattr_address != 0) {
       if (const Outcome outcome = CO_TRY(co_await verify_xattrs()); outcome != Outcome::kIntact) {
