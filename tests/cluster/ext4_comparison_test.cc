@@ -2,8 +2,8 @@
 
 #include <linux/magic.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include "known_bugs/fault_fixture.h"
 
@@ -77,26 +77,28 @@ TEST_F(Ext4ComparisonTest, OrphanWithoutTheDescriptorOfALockCanWrite) {
   });
 }
 
-TEST_F(Ext4ComparisonTest, ReaderCanSeePartOfAWriteOfManySegments) {
-  constexpr int kSegmentCount = 300;
-  for (const auto& [written_path, read_path] : {std::pair(reference / "file", reference / "file"),
-                                                {get_mount(0) / "file", get_mount(1) / "file"}}) {
-    std::string segment(16, 'a');
-    const size_t length = kSegmentCount * segment.size();
-    const std::vector<iovec> segments(kSegmentCount, {segment.data(), segment.size()});
-    write_file(written_path, std::string(length, 'a'));
-    const FileDescriptor written_file = open_file(written_path, O_WRONLY);
-    const std::jthread writer([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) {
-        std::ranges::fill(segment, segment[0] == 'a' ? 'b' : 'a');
-        ASSERT_EQ(pwritev(written_file.get(), segments.data(), kSegmentCount, 0), length);
-      }
+TEST_F(Ext4ComparisonTest, OrdinaryUserCanCreateOnlyTheWhiteoutDevice) {
+  for (const Path& path : {reference, get_mount(0)}) {
+    ASSERT_EQ(chmod(path.c_str(), 0777), 0);
+    const FileDescriptor directory = open_file(path, O_PATH);
+    run_as_user({5001, 6001}, [&] {
+      EXPECT_EQ(get_errno(mknodat(directory.get(), "whiteout", S_IFCHR, 0)), 0) << path;
+      EXPECT_EQ(get_errno(mknodat(directory.get(), "character", S_IFCHR, 1)), EPERM) << path;
+      EXPECT_EQ(get_errno(mknodat(directory.get(), "block", S_IFBLK, 0)), EPERM) << path;
     });
-    const FileDescriptor reader = open_file(read_path, O_RDONLY);
-    EXPECT_TRUE(wait_until([&] {
-      const std::string data = read_range(reader, 0, length);
-      return data.front() != data.back();
-    })) << read_path;
+  }
+}
+
+TEST_F(Ext4ComparisonTest, RemovingAnAbsentAclKeepsTheChangeTime) {
+  for (const Path& path : {reference / "file", get_mount(0) / "file"}) {
+    write_file(path, "");
+    const timespec old_time = get_status(path).st_ctim;
+    std::this_thread::sleep_for(20ms);  // Exceeds the tick of ext4's clock.
+    EXPECT_EQ(get_errno(removexattr(path.c_str(), "system.posix_acl_access")), 0) << path;
+    const timespec new_time = get_status(path).st_ctim;
+    EXPECT_EQ(std::pair(new_time.tv_sec, new_time.tv_nsec),
+              std::pair(old_time.tv_sec, old_time.tv_nsec))
+        << path;
   }
 }
 

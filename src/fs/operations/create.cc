@@ -26,6 +26,8 @@ Status validate_new_inode(const Credentials& caller, const NewInode& request) {
       }
       return request.symlink_target.size() < PATH_MAX ? Status() : make_error(ENAMETOOLONG);
     case S_IFCHR:
+      // Device 0:0 is the whiteout of overlayfs, which Linux lets every user create.
+      return caller.uid == 0 || request.device_number == 0 ? Status() : make_error(EPERM);
     case S_IFBLK:
       return caller.uid == 0 ? Status() : make_error(EPERM);
     case S_IFREG:

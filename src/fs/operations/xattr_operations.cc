@@ -95,8 +95,8 @@ Status apply_xattr_change(Transaction& transaction, Inode& inode, const XattrCha
   Xattrs xattrs = TRY(load_xattrs(transaction, inode));
   if (change.value) {
     xattrs[change.name] = *change.value;
-  } else {
-    xattrs.erase(change.name);
+  } else if (xattrs.erase(change.name) == 0 && !change.mode) {
+    return {};  // Removing an absent ACL leaves the change time.
   }
   TRY(store_xattrs(transaction, inode, xattrs));
   inode.mode = change.mode.value_or(inode.mode);
