@@ -13,11 +13,21 @@ cases only. For a link the node kept the inode, and could not tell when the call
 that follows returns it, so the kernel treats it as created. Nothing that a call has found is kept. The lookup creates only after the permission check of `may_o_create`, which the caller's
 kernel stack shows. That proves `O_CREAT` and a writable mount. The umask is read again.
 
-**Test.** `RestartedCreateTest`. The tester's scripts pass: no link followed in 1,000 rounds, and no ESTALE in 5,687 calls.
+**Test.** `RestartedCreateTest`. Without the fix, the tests of a FIFO and of a removed link failed in each of two runs, that of the mode 0444 in one, and that of a link's target in none.
+The tester's scripts pass: no link followed in 1,000 rounds, and no ESTALE in 5,687 calls.
 
 **Cost.** A few reads of procfs for each directory in the path of a restarted call.
 
+**Second fix.** Another independent tester found that a failed `open` could now create its file.
+
+| Trigger | Cause | Fix | Test in `RestartedCreateFaultTest` |
+| --- | --- | --- | --- |
+| A crash of the node: 9 in 148 kills | The lookup's change was not in the restart state. The successor found the file as an existing one, and the kernel applied its mode | The change is recorded, and the successor hands the file to the CREATE | `CrashAfterTheLookupHasCreatedTheFileFailsNoCall` |
+| A remote `chmod` of the directory and its reversal: 4 in 16,938 opens | The stack shows that `may_o_create` ran, not that it passed | The lookup creates only if the directory permitted that before the check, and its inode has not changed since. A denial during the call gives EACCES | `OpenThatAConcurrentChmodFailsCreatesNoFile` |
+
+The first test failed without its fix. The second passed two runs without its fix, so it only guards against a frequent failure.
+
 **Not built.** Holding the bucket's lock from the LOOKUP to the CREATE needs no procfs. But the CREATE needs locks that precede the bucket's, so it would deadlock with another node's change.
 
-**What remains,** from the code, and not reproduced. ESTALE, with nothing changed, is still possible if a moved directory has used the restart, or if a caller without the mode in its registers
-(io_uring, `openat2`, a 32-bit program) loses one race for a link and another for its target.
+**Open.** A call that loses two races can still give ESTALE, with nothing changed, if the directory's inode changes between its permission check and its lookup. The second of those tests is the expected failure.
+From the code, so can one whose restart a moved directory has used, and a caller without the mode in its registers (io_uring, `openat2`, a 32-bit program) that loses one race for a link and another for its target.

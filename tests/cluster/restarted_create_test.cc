@@ -2,10 +2,11 @@
 
 #include <sys/syscall.h>
 
+#include <atomic>
 #include <barrier>
 #include <thread>
 
-#include "cluster/local_cluster.h"
+#include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
 namespace {
@@ -121,6 +122,81 @@ TEST_F(RestartedCreateTest, OpenAfterARefusedOneFollowsNoRemovedLink) {
       publish_links();
     }
   });
+}
+
+// Node 1 keeps adding and removing a symbolic link at the name that an ordinary user opens.
+class RestartedCreateFaultTest : public FaultFixture {
+ protected:
+  void SetUp() override {
+    if (geteuid() != 0) {
+      GTEST_SKIP() << "changing the user ID requires root";
+    }
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    write_file(get_mount(1) / "target", "");
+    ASSERT_EQ(chmod((get_mount(1) / "target").c_str(), 0666), 0);
+    ASSERT_EQ(mkdir(directory.c_str(), 0777), 0);
+    ASSERT_EQ(chmod(directory.c_str(), 0777), 0);
+  }
+
+  // Runs `inject_faults` during the race. Returns the number of opens with each result.
+  std::map<int, size_t> run_race(const std::function<void()>& inject_faults) {
+    std::map<int, size_t> counts;
+    std::atomic<bool> is_finished = false;
+    const Path name = directory / "name";
+    const auto open_name = [&] {
+      int error = 0;
+      run_as_user({5001, 6001}, [&] {
+        error = try_open(get_mount(0) / "directory/name", O_WRONLY | O_CREAT | O_TRUNC, 0444);
+      });
+      ++counts[error];
+      // The other thread removes only its own links.
+      if (struct stat status{}; lstat(name.c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
+        EXPECT_EQ(error, 0) << "a failed open has created its file";
+        EXPECT_EQ(get_errno(unlink(name.c_str())), 0);
+      }
+    };
+    run_in_parallel(3, [&](size_t index) {
+      if (index == 0) {
+        inject_faults();
+        is_finished = true;
+      }
+      while (!is_finished) {
+        if (index == 1) {
+          open_name();
+        } else if (symlink("../target", name.c_str()) == 0) {
+          EXPECT_EQ(get_errno(unlink(name.c_str())), 0);
+        }
+      }
+    });
+    return counts;
+  }
+
+  const Path directory = get_mount(1) / "directory";
+};
+
+TEST_F(RestartedCreateFaultTest, CrashAfterTheLookupHasCreatedTheFileFailsNoCall) {
+  terminate_process("block");
+  start_daemon("block", {"block-server", get_image_path(), "--flush-latency=50ms"});
+  const auto counts = run_race([&] {
+    for (int count = 0; count < 3; ++count) {
+      EXPECT_TRUE(
+          wait_until([&] { return query_counter("node-0", "fuse.creations_by_lookup") > 0; }));
+      crash_node_process("node-0");
+    }
+  });
+  EXPECT_THAT(counts, testing::ElementsAre(testing::Key(0)));
+}
+
+TEST_F(RestartedCreateFaultTest, OpenThatAConcurrentChmodFailsCreatesNoFile) {
+  const auto counts = run_race([&] {
+    const auto deadline = std::chrono::steady_clock::now() + 8s;
+    while (std::chrono::steady_clock::now() < deadline) {
+      EXPECT_EQ(chmod(directory.c_str(), 0755), 0);
+      EXPECT_EQ(chmod(directory.c_str(), 0777), 0);
+      std::this_thread::sleep_for(2ms);
+    }
+  });
+  EXPECT_INTERMITTENT_BUG(765, !counts.contains(ESTALE));
 }
 
 }  // namespace

@@ -78,7 +78,7 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
   const KernelNode& kernel_node = context_.nodes.get_node(node);
   context_.walk_barrier.leave_directory(thread_id);
   if (context_.rename_guard.has_restarted_create(thread_id)) {
-    co_await inspect_permission_check(context_, thread_id);
+    co_await inspect_permission_check(context_, get_credentials(request), kernel_node.inode);
   }
   if (listing_barrier_.is_closed(node)) {
     co_await listing_barrier_.delay_rename(thread_id, node);

@@ -84,7 +84,15 @@ Task<Status> create_and_open(MountContext& context, Request& request) {
 
 Task<Status> open_created_file(MountContext& context, Request& request,
                                std::shared_ptr<const InodeId> inode) {
-  const Attributes attributes = CO_TRY(co_await context.file_system.get_attributes(*inode));
+  Result<Attributes> result = co_await context.file_system.get_attributes(*inode);
+  // Another node has freed the file during a restart. The call has created it even so.
+  if (!result && result.error().code == ESTALE) {
+    result = Attributes{.id = *inode,
+                        .mode = request.get_argument<fuse_create_in>().mode,
+                        .uid = request.get_header().uid,
+                        .gid = request.get_header().gid};
+  }
+  const Attributes attributes = CO_TRY(std::move(result));
   context.file_system.add_reference(*inode);
   co_return reply_to_create(context, request, attributes);
 }

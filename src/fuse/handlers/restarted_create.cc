@@ -1,6 +1,7 @@
 #include "fuse/handlers/restarted_create.h"
 
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include "base/checksum.h"
 #include "base/counter.h"
@@ -28,6 +29,50 @@ std::optional<uint32_t> read_umask(pid_t thread_id) {
   return value.empty() ? std::nullopt : std::optional<uint32_t>(std::stoul(value, nullptr, 8));
 }
 
+// The kernel sends the LOOKUP even if its permission check has failed, so the node's own decides.
+Credentials remove_kernel_check(Credentials caller) {
+  caller.is_kernel_check_final = nullptr;
+  return caller;
+}
+
+// Succeeds only if the kernel's check has passed, so that a CREATE will follow. Fails with ENOENT
+// if that is unknown, and with EACCES if the directory has denied the creation during the call.
+Task<Status> verify_kernel_check(FileSystem& file_system, const Credentials& caller,
+                                 InodeId directory, const CallState::RestartedCreate& create) {
+  if (!create.was_permitted) {
+    co_return make_error(EACCES);
+  }
+  const Result<Attributes> fields = co_await file_system.get_inode_fields(directory);
+  if (fields && fields->change_time_ns == create.directory_change_time_ns) {
+    co_return {};
+  }
+  CO_TRY(co_await file_system.check_access(caller, directory, W_OK | X_OK));
+  co_return make_error(ENOENT);
+}
+
+// Creates the file and fails with ENOENT, or returns the one that has the name.
+Task<Result<Attributes>> create_or_look_up(MountContext& context, const Credentials& caller,
+                                           EntryName entry, uint32_t mode) {
+  const InodeId directory = context.get_inode(entry.parent);
+  while (true) {
+    lookup_creation_count.add();
+    const Result<Attributes> created =
+        co_await context.file_system.create(caller, directory, entry.name, {.mode = mode});
+    if (created) {
+      context.rename_guard.set_created_inode(static_cast<pid_t>(caller.thread_id), created->id);
+      co_return make_error(ENOENT);
+    }
+    if (created.error().code != EEXIST) {
+      co_return created;
+    }
+    Result<Attributes> existing =
+        co_await context.file_system.lookup(caller, directory, entry.name);
+    if (existing || existing.error().code != ENOENT) {
+      co_return existing;
+    }
+  }
+}
+
 }  // namespace
 
 Task<> record_restarted_create(MountContext& context, pid_t thread_id, EntryName entry,
@@ -45,11 +90,21 @@ Task<> record_restarted_create(MountContext& context, pid_t thread_id, EntryName
 
 // Outside its path walk, an open checks the parent only in may_o_create. That shows O_CREAT, a
 // writable mount, and the consent of the security modules that go by paths.
-Task<> inspect_permission_check(MountContext& context, pid_t thread_id) {
+Task<> inspect_permission_check(MountContext& context, Credentials caller, InodeId directory) {
+  const auto thread_id = static_cast<pid_t>(caller.thread_id);
   const std::string registers = co_await wait_for_system_call_text(thread_id);
   const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  Result<Attributes> fields = make_error(ENOENT);
+  Status access;
+  if (stack && !stack->is_walking_path()) {
+    caller = remove_kernel_check(std::move(caller));
+    fields = co_await context.file_system.get_inode_fields(directory);
+    access = co_await context.file_system.check_access(caller, directory, W_OK | X_OK);
+  }
   CallState::RestartedCreate& create = context.rename_guard.get_restarted_create(thread_id);
-  create.is_creation_checked = stack && !stack->is_walking_path();
+  create.is_creation_checked = fields && (access || access.error().code == EACCES);
+  create.directory_change_time_ns = fields ? fields->change_time_ns : 0;
+  create.was_permitted = access.has_value();
   if (hash_registers(registers) != create.register_hash ||
       (!create.is_mode_in_registers && get_time() > create.expiry)) {
     create = {};
@@ -70,28 +125,28 @@ Task<Result<Attributes>> create_for_restarted_call(MountContext& context, Creden
     co_return make_error(ENOENT);
   }
   caller.umask = *umask;
-  // The kernel sends this lookup even if its permission check has failed, and a successor process
-  // may repeat it.
-  caller.is_kernel_check_final = nullptr;
-  caller.on_change_journaled = nullptr;
+  const Credentials unchecked_caller = remove_kernel_check(caller);
   const InodeId directory = context.get_inode(entry.parent);
-  while (true) {
-    const Result<Attributes> created =
-        co_await context.file_system.create(caller, directory, entry.name, {.mode = create.mode});
-    if (created) {
-      lookup_creation_count.add();
-      context.rename_guard.set_created_inode(thread_id, created->id);
-    }
-    // After another error, the CREATE decides.
-    if (created || created.error().code != EEXIST) {
-      co_return make_error(ENOENT);
-    }
-    Result<Attributes> existing =
-        co_await context.file_system.lookup(caller, directory, entry.name);
-    if (existing || existing.error().code != ENOENT) {
-      co_return existing;
-    }
+  const Status status =
+      co_await verify_kernel_check(context.file_system, unchecked_caller, directory, create);
+  Result<Attributes> result = make_error(status ? ENOENT : status.error().code);
+  if (status) {
+    result = co_await create_or_look_up(context, unchecked_caller, entry, create.mode);
   }
+  // The CREATE decides after any other error, and for a caller whose privileges the node does not
+  // know.
+  if (!result &&
+      (result.error().code != EACCES || caller.is_kernel_check_final(caller, directory))) {
+    co_return make_error(ENOENT);
+  }
+  co_return result;
+}
+
+// The read finds out whether another node has freed the inode meanwhile.
+Task<> restore_created_inode(MountContext& context, pid_t thread_id, InodeId inode) {
+  std::ignore = co_await context.file_system.get_inode_fields(inode);
+  context.file_system.add_reference(inode);
+  context.rename_guard.set_created_inode(thread_id, inode);
 }
 
 }  // namespace tandemfs

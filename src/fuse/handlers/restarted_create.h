@@ -18,11 +18,15 @@ Task<> record_restarted_create(MountContext& context, pid_t thread_id, EntryName
                                uint32_t mode);
 
 // These two are for a thread with RenameGuard::has_restarted_create.
-// Precedes the reply to each GETATTR of a directory.
-Task<> inspect_permission_check(MountContext& context, pid_t thread_id);
+// Precedes the read of the attributes for each GETATTR of a directory.
+Task<> inspect_permission_check(MountContext& context, Credentials caller, InodeId directory);
 // For a lookup that has found `entry` absent. Returns its new result: ENOENT, also after creating
-// the file, or a file that has appeared meanwhile, with a reference.
+// the file, EACCES if the directory has denied the creation, or a file that has appeared meanwhile,
+// with a reference.
 Task<Result<Attributes>> create_for_restarted_call(MountContext& context, Credentials caller,
                                                    EntryName entry);
+
+// Precedes the ENOENT for a LOOKUP in which the node's previous process has created `inode`.
+Task<> restore_created_inode(MountContext& context, pid_t thread_id, InodeId inode);
 
 }  // namespace tandemfs

@@ -9,6 +9,7 @@
 #include "fuse/handlers/batch_handler.h"
 #include "fuse/handlers/file_handlers.h"
 #include "fuse/handlers/removal_handlers.h"
+#include "fuse/handlers/restarted_create.h"
 #include "fuse/protocol/conversions.h"
 #include "fuse/protocol/rename_ioctl_protocol.h"
 
@@ -111,7 +112,8 @@ Task<Result<Bytes>> finish_committed_request(MountContext& context, const Reques
       const auto write = *ByteReader(request.body_prefix).read_struct<fuse_write_in>();
       const auto byte_count = static_cast<uint32_t>(request.written_byte_count);
       record_file_extension(context.connection, node, write.offset + byte_count);
-      co_return encode_struct(fuse_write_out{.size = byte_count});
+      // The first request of a split call can have written all of it.
+      co_return encode_struct(fuse_write_out{.size = std::min(byte_count, write.size)});
     }
     case FUSE_FALLOCATE: {
       const auto range = *ByteReader(request.body_prefix).read_struct<fuse_fallocate_in>();
@@ -225,6 +227,13 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
       committed_request_count.add();
       if (is_removal(opcode)) {
         committed_removals.push_back(record);
+        continue;
+      }
+      if (opcode == FUSE_LOOKUP) {
+        co_await restore_created_inode(context, static_cast<pid_t>(request.header.pid),
+                                       request.change.referenced_inode);
+        context.connection.write_reply(device, request.header.unique, record, ENOENT, {});
+        context.connection.erase_request(*record);
         continue;
       }
       reply = co_await finish_committed_request(context, request);

@@ -45,6 +45,9 @@ struct CallState {
     Instant expiry;
     // The thread's latest GETATTR was the permission check for a creation.
     bool is_creation_checked = false;
+    // Of the directory's inode before that check, and whether it then permitted the creation.
+    int64_t directory_change_time_ns = 0;
+    bool was_permitted = false;
     std::optional<InodeId> inode;  // That the thread's latest LOOKUP has created. Referenced.
   };
 
