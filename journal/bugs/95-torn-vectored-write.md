@@ -53,3 +53,5 @@ The promise is now 256 KiB in up to 96 segments: 64 whole pages and two partial 
 
 The [deleted code](../../experiments/vectored_write/changes.patch) read procfs for each write from 256 bytes to 256 KiB, which is nearly every delivery, and had its own
 restart table. Its gain in speed was not measured.
+
+That verdict was [reversed](721-split-writes.md), and the comparison with ext4 is gone.

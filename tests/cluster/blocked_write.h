@@ -15,12 +15,14 @@ namespace tandemfs {
 
 // A write of `prefix_bytes` zero bytes and one more, at offset 0 or by O_APPEND. Until this object
 // is destroyed, it holds the file's i_rwsem in a page fault on the last byte. Without a prefix,
-// that is before its first request. `prefix_bytes` is a multiple of the page size.
+// that is before its first request. `prefix_bytes` is a multiple of the page size. The call must
+// return `expected_bytes`, by default its length.
 class BlockedWrite {
  public:
   static bool is_permitted() { return static_cast<bool>(open_fault_handler()); }
 
-  explicit BlockedWrite(const FileDescriptor& file, size_t prefix_bytes = 0)
+  explicit BlockedWrite(const FileDescriptor& file, size_t prefix_bytes = 0,
+                        std::optional<size_t> expected_bytes = std::nullopt)
       : buffer_(FileDescriptor(), prefix_bytes + kPageBytes, PROT_READ,
                 MAP_PRIVATE | MAP_ANONYMOUS) {
     uffdio_api api{.api = UFFD_API};
@@ -29,8 +31,9 @@ class BlockedWrite {
         .mode = UFFDIO_REGISTER_MODE_MISSING};
     EXPECT_EQ(ioctl(fault_handler_.get(), UFFDIO_API, &api), 0);
     EXPECT_EQ(ioctl(fault_handler_.get(), UFFDIO_REGISTER, &region), 0);
-    writer_ = std::jthread([this, &file, length = prefix_bytes + 1] {
-      EXPECT_EQ(pwrite(file.get(), buffer_.get_address(), length, 0), length);
+    writer_ = std::jthread([this, &file, expected_bytes, length = prefix_bytes + 1] {
+      EXPECT_EQ(pwrite(file.get(), buffer_.get_address(), length, 0),
+                expected_bytes.value_or(length));
     });
     pollfd fault{.fd = fault_handler_.get(), .events = POLLIN};
     EXPECT_EQ(poll(&fault, 1, 60'000), 1);

@@ -106,18 +106,6 @@ class BlockedSizeLimitTest : public PageCacheTest {
   }
 };
 
-TEST_F(BlockedSizeLimitTest, AppendComesBetweenThePartsOfOneThatWaitsForAPageFault) {
-  constexpr size_t kPrefixBytes = 2 * kMebibyte;
-  create_file("");
-  const FileDescriptor file = open_on(1, O_WRONLY | O_APPEND);
-  {
-    const BlockedWrite write(file, kPrefixBytes);
-    ASSERT_EQ(try_write(open_on(0, O_WRONLY | O_APPEND), "remote"), 0);
-  }
-  EXPECT_TRUE(read_file(get_mount(0) / "file") ==
-              std::string(kPrefixBytes, '\0') + "remote" + '\0');
-}
-
 TEST_F(BlockedSizeLimitTest, HiddenWriteFromAMappedLastPageSendsItOrGivesEfault) {
   create_file("kept, removed");
   const FileDescriptor file = open_on(1);

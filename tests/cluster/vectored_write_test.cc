@@ -1,8 +1,10 @@
 // Writes of many segments. The kernel splits a call after 256 pages, and each segment takes its
 // own.
 
+#include <sys/mman.h>
 #include <sys/uio.h>
 
+#include <atomic>
 #include <bit>
 #include <thread>
 
@@ -24,6 +26,92 @@ std::vector<iovec> split_into_segments(std::string& data) {
     segments.push_back({&data[offset], kSegmentBytes});
   }
   return segments;
+}
+
+TEST_F(VectoredWriteTest, SmallWriteOfManySegmentsIsAtomic) {
+  if (geteuid() != 0) {
+    GTEST_SKIP() << "reading another process's memory requires root";
+  }
+  create_file(std::string(kCallBytes, 'a'));
+  const std::array files = {open_on(0), open_on(1)};
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const std::string data = read_range(files[1], 0, kCallBytes);
+      ASSERT_EQ(std::ranges::count(data, data.at(0)), kCallBytes);
+    }
+  });
+  for (int round = 0; round < 100; ++round) {
+    std::string data(kCallBytes, static_cast<char>('a' + (round % 26)));
+    const std::vector<iovec> segments = split_into_segments(data);
+    ASSERT_EQ(lseek(files[0].get(), 0, SEEK_SET), 0);
+    ASSERT_EQ(round % 2 == 0 ? pwritev(files[0].get(), segments.data(), kSegmentCount, 0)
+                             : writev(files[0].get(), segments.data(), kSegmentCount),
+              kCallBytes);
+  }
+}
+
+// Repeats `append` for 100 records, and returns whether node 1 saw only whole ones.
+bool are_extensions_atomic(const FileDescriptor& reader,
+                           const std::function<ssize_t(const iovec*)>& append) {
+  std::atomic<bool> has_seen_prefix = false;
+  {
+    const std::jthread observer([&](const std::stop_token& stop) {
+      while (!stop.stop_requested() && !has_seen_prefix) {
+        has_seen_prefix = get_status(reader).st_size % kCallBytes != 0;
+      }
+    });
+    std::string data(kCallBytes, 'a');
+    for (int round = 0; round < 100; ++round) {
+      EXPECT_EQ(append(split_into_segments(data).data()), kCallBytes);
+    }
+  }
+  EXPECT_EQ(get_status(reader).st_size, 100 * kCallBytes);
+  return !has_seen_prefix;
+}
+
+TEST_F(VectoredWriteTest, SmallAppendOfManySegmentsIsAtomic) {
+  create_file("");
+  const FileDescriptor file = open_on(0, O_WRONLY | O_APPEND);
+  EXPECT_TRUE(are_extensions_atomic(open_on(1), [&](const iovec* segments) {
+    return writev(file.get(), segments, kSegmentCount);
+  }));
+}
+
+TEST_F(VectoredWriteTest, SmallExtensionOfManySegmentsIsAtomic) {
+  create_file("");
+  const FileDescriptor file = open_on(0, O_WRONLY);
+  const bool is_atomic = are_extensions_atomic(open_on(1), [&](const iovec* segments) {
+    return writev(file.get(), segments, kSegmentCount);
+  });
+  EXPECT_KNOWN_BUG(721, is_atomic);
+}
+
+// The node reads the data before the kernel has read its last segment.
+TEST_F(VectoredWriteTest, AppendWhoseDataChangesIsWrittenOnce) {
+  create_file("");
+  const FileDescriptor file = open_on(0, O_WRONLY | O_APPEND);
+  std::string data(kCallBytes, 'a');
+  const std::vector<iovec> segments = split_into_segments(data);
+  const std::jthread modifier([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ++std::atomic_ref(data.back());
+      std::this_thread::sleep_for(10us);
+    }
+  });
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_EQ(writev(file.get(), segments.data(), kSegmentCount), kCallBytes);
+  }
+  EXPECT_EQ(get_status(get_mount(1) / "file").st_size, 50 * kCallBytes);
+}
+
+TEST_F(VectoredWriteTest, UnreadableSegmentShortensTheCall) {
+  create_file("");
+  std::string data(kCallBytes, 'a');
+  std::vector<iovec> segments = split_into_segments(data);
+  segments.back().iov_base = nullptr;
+  EXPECT_EQ(writev(open_on(0, O_WRONLY | O_APPEND).get(), segments.data(), kSegmentCount),
+            kCallBytes - kSegmentBytes);
+  EXPECT_EQ(get_status(get_mount(1) / "file").st_size, kCallBytes - kSegmentBytes);
 }
 
 // Each segment begins and ends in a partial page, which takes the most pages that 256 KiB can.
@@ -62,7 +150,7 @@ TEST_F(VectoredWriteTest, EachCallWritesItsDataOnceAtItsOffset) {
 }
 
 TEST_F(VectoredWriteTest, FileSizeLimitShortensTheCall) {
-  create_file("");
+  create_file(std::string(100, 'a'));
   const ProcessResult result = run_command(
       {"prlimit", "--fsize=5000", "python3", "-B", "-c",
        "import os, sys; print(os.writev(os.open(sys.argv[1], os.O_WRONLY), [b'x' * 16] * 600))",
@@ -92,6 +180,37 @@ TEST_F(VectoredWriteRestartTest, CallInProgressReturnsItsLength) {
   crash_node_process("node-0");
   ASSERT_EQ(wait_for_result(call, 60s), 0);
   EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'b'), kCallBytes);
+}
+
+// The last segment is in a mapping of node 2, whose pause holds the call between two requests.
+TEST_F(VectoredWriteRestartTest, LaterSegmentsAreNotWrittenAgain) {
+  start_cluster({.node_count = 3, .lock_server_count = 1});
+  write_file(get_mount(2) / "source", std::string(kCallBytes, 'b'));
+  terminate_process("block");
+  start_daemon("block", {"block-server", get_image_path(), "--flush-latency=300ms"});
+  write_file(get_mount(0) / "file", std::string(kCallBytes, 'a'));
+  const FileDescriptor source = open_file(get_mount(2) / "source", O_RDONLY);
+  void* const mapping = mmap(nullptr, kCallBytes, PROT_READ, MAP_PRIVATE, source.get(), 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  const uint64_t commit_count = query_counter("node-0", "fs.transaction_commits");
+  const BackgroundCall call = start_call([mapping, path = get_mount(0) / "file"] {
+    std::string data(kCallBytes, 'b');
+    auto segments = split_into_segments(data);
+    segments.back().iov_base = mapping;
+    return get_errno(pwritev(open_file(path, O_WRONLY).get(), segments.data(), kSegmentCount, 0));
+  });
+  ASSERT_TRUE(
+      wait_until([&] { return query_counter("node-0", "fs.transaction_commits") > commit_count; }));
+  pause_process("node-2");
+  EXPECT_EQ(madvise(mapping, kCallBytes, MADV_DONTNEED), 0);
+  EXPECT_EQ(posix_fadvise(source.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  EXPECT_TRUE(wait_until([&] { return read_file(get_mount(1) / "file").ends_with('b'); }));
+  write_range(open_file(get_mount(1) / "file", O_WRONLY), 0, std::string(kCallBytes, 'c'));
+  crash_node_process("node-0");
+  signal_process("node-2", SIGCONT);
+  ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'c'), kCallBytes);
+  munmap(mapping, kCallBytes);
 }
 
 }  // namespace

@@ -20,6 +20,12 @@ Status prepare_data_change(Transaction& transaction, Inode& inode, ByteRange ran
     return make_error(kNotAtEndOfFile);
   }
   change.inode = inode.id;
+  // An allocation changes nothing that a kernel caches. It must not wait for one, because a
+  // truncation may be waiting for it (KernelSize::begin_allocation).
+  if (range.start >= range.end && new_size == inode.size) {
+    change.must_announce_size = false;
+    return {};
+  }
   const bool is_append = range.start == inode.size && range.end == new_size && new_size > 0;
   TRY(SizeSubscriber::prepare_change(transaction, inode, new_size, is_append));
   // A read would have ended the buffering, so no kernel has pages.

@@ -60,6 +60,9 @@ Status SizeSubscriber::prepare_change(Transaction& transaction, Inode& inode, ui
   DataChange& change = *transaction.data_change;
   const ResourceId resource = inode.get_resource();
   SizeSubscriber* const writer = find_subscriber(session, resource, change.file.kernel_inode_id);
+  if (writer != nullptr) {
+    writer->kernel_.record_announcing_change();
+  }
   // Whoever opens the file from now on reads the size after this transaction. An earlier open
   // would have ended the buffering.
   const bool may_be_open_elsewhere =

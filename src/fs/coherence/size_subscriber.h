@@ -41,6 +41,8 @@ class KernelFile {
   virtual Task<> verify_size() = 0;
   // Returns at a moment at which no write call is in progress.
   virtual Task<> wait_for_write_call() = 0;
+  // Called before a change through this kernel inode can wait for other kernels.
+  virtual void record_announcing_change() = 0;
   // Returns how many bytes the system call of `thread_id` writes, if that is known.
   virtual Task<std::optional<uint64_t>> read_call_byte_count(uint32_t thread_id) = 0;
 

@@ -9,6 +9,7 @@
 #include "fs/coherence/page_cache.h"
 #include "fuse/process/kernel_stack.h"
 #include "fuse/process/system_call.h"
+#include "fuse/process/write_call.h"
 #include "fuse/restart/connection_state.h"
 
 namespace tandemfs {
@@ -53,9 +54,21 @@ KernelSize::KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel&
 }
 
 Task<> KernelSize::update_size() {
-  const Instant deadline = get_time() + kKernelLockTimeout;
+  Instant deadline = get_time() + kKernelLockTimeout;
   const uint64_t update_count = request_update();
   while (finished_update_count_ < update_count && !may_be_announcing_) {
+    if (is_allocating_) {
+      // A store raises the size without i_rwsem.
+      const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
+      if (!attributes || attributes->size >= node_.kernel_size.max) {
+        break;
+      }
+      while (is_allocating_) {
+        co_await state_changed_.wait();
+      }
+      deadline = get_time() + kKernelLockTimeout;
+      continue;
+    }
     // A short fill ends a cycle by its own timeout, after which the update can finish.
     if (get_time() >=
         std::clamp(last_fill_wait_time_ + kKernelLockTimeout, deadline, deadline + kMaxFillDelay)) {
@@ -171,7 +184,14 @@ Task<> KernelSize::wait_for_write_call() {
   bool has_timed_out = false;
   while (is_changing_ || (own_request_count_ == own_request_count &&
                           finished_update_count_ < update_count && !has_timed_out)) {
+    // A page fault can hold a call between two requests for any time. Only another holder of
+    // i_rwsem can be part of a cycle.
+    const uint64_t write_count = write_request_count_;
     has_timed_out = !co_await state_changed_.wait_for(kKernelLockTimeout);
+    if (has_timed_out && !is_changing_) {
+      const bool may_be_writing = co_await may_be_in_direct_transfer(last_writer_id_);
+      has_timed_out = !may_be_writing && write_request_count_ == write_count;
+    }
   }
 }
 
@@ -514,6 +534,24 @@ void KernelSize::begin_change(bool may_announce) {
   confirm_last_reply();
 }
 
+void KernelSize::record_write_request(pid_t thread_id) {
+  last_writer_id_ = thread_id;
+  ++write_request_count_;
+  confirm_last_reply();
+}
+
+void KernelSize::begin_allocation() {
+  is_allocating_ = true;
+  begin_change(/*may_announce=*/false);
+}
+
+void KernelSize::record_announcing_change() {
+  if (std::exchange(is_allocating_, false)) {
+    may_be_announcing_ = true;
+    state_changed_.notify_all();
+  }
+}
+
 void KernelSize::begin_own_request() {
   ++own_request_count_;
   is_reading_inode_ = true;
@@ -522,7 +560,7 @@ void KernelSize::begin_own_request() {
 }
 
 void KernelSize::end_change() {
-  is_changing_ = may_be_announcing_ = is_reading_inode_ = false;
+  is_changing_ = may_be_announcing_ = is_allocating_ = is_reading_inode_ = false;
   state_changed_.notify_all();
 }
 

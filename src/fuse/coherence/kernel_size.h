@@ -38,6 +38,7 @@ class KernelSize final : public KernelFile {
   Task<> update_size() override;
   Task<> verify_size() override;
   Task<> wait_for_write_call() override;
+  void record_announcing_change() override;
   Task<std::optional<uint64_t>> read_call_byte_count(uint32_t thread_id) override;
 
   // Precedes a reply that shows data up to `size`, which a mapping must then be able to reach.
@@ -90,6 +91,11 @@ class KernelSize final : public KernelFile {
   void confirm_last_reply();
   // Starts WRITE, SETATTR or FALLOCATE, which hold i_rwsem and may wait for other nodes.
   void begin_change(bool may_announce = true);
+  // Precedes begin_change for a WRITE.
+  void record_write_request(pid_t thread_id);
+  // Replaces begin_change for a FALLOCATE. Until record_announcing_change, it waits for no other
+  // kernel, so another node's truncation waits for it without a timeout.
+  void begin_allocation();
   // Starts the SETATTR of SizeChannel.
   void begin_own_request();
   // One of these precedes the reply. The size is nullopt if the request has failed.
@@ -158,9 +164,11 @@ class KernelSize final : public KernelFile {
 
   bool is_changing_ = false;
   bool may_be_announcing_ = false;  // That change may wait for the kernels of other nodes.
+  bool is_allocating_ = false;      // That change is an allocation, and waits for none.
   bool is_reading_inode_ = false;   // For a request under i_rwsem that changes nothing.
   bool is_reading_size_ = false;
   bool is_storing_ = false;
+  pid_t last_writer_id_ = 0;  // The thread of the latest WRITE.
   Instant last_fill_wait_time_ = Instant::min();
   // No request under i_rwsem has arrived since the last reply that could lower the size.
   bool has_unconfirmed_reply_ = false;
@@ -175,6 +183,7 @@ class KernelSize final : public KernelFile {
   uint64_t started_update_count_ = 0;
   uint64_t finished_update_count_ = 0;
   uint64_t own_request_count_ = 0;
+  uint64_t write_request_count_ = 0;
   bool has_update_failed_ = false;
   uint64_t verified_view_change_count_ = 0;
   std::shared_ptr<std::atomic<pid_t>> seek_helper_id_;

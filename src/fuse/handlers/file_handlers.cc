@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "fs/coherence/file_locks.h"
 #include "fs/data/write_buffers.h"
-#include "fuse/coherence/direct_write.h"
+#include "fuse/coherence/split_write.h"
 #include "fuse/handlers/credentials.h"
 #include "fuse/handlers/execution_conflict.h"
 #include "fuse/handlers/lock_handlers.h"
@@ -102,7 +102,9 @@ Task<Result<WriteResult>> run_limited_write(MountContext& context, Request& requ
   const size_t byte_count = request.get_payload<fuse_write_in>().size();
   CO_TRY(co_await limiter.begin_write(byte_count, request, kernel_size.is_write_call_awaited));
   BOOST_SCOPE_EXIT_ALL(&) { limiter.end_write(byte_count); };
-  write.data = request.get_payload<fuse_write_in>();
+  if (write.data.empty()) {
+    write.data = request.get_payload<fuse_write_in>();
+  }
   co_return co_await run_direct_write(context.file_system, kernel_size, write);
 }
 
@@ -159,12 +161,24 @@ Task<Status> write_file(MountContext& context, Request& request) {
                     .has_append_flag = (arguments.flags & O_APPEND) != 0,
                     .offset = arguments.offset,
                     .inherited_byte_count = request.get_inherited_byte_count()};
+  // Reading the caller's memory can fill pages of this file, which would wait for a change.
+  kernel_size.record_write_request(write.thread_id);
+  SplitWrite split(context.connection, context.nodes.get_node(request.get_node_id()), write);
+  co_await split.prepare_write(request.get_payload<fuse_write_in>());
   kernel_size.begin_change();
-  Result<WriteResult> result = co_await run_limited_write(context, request, kernel_size, write);
+  Result<WriteResult> result = WriteResult{arguments.size, arguments.offset + arguments.size};
+  if (!split.is_written()) {
+    result = co_await run_limited_write(context, request, kernel_size, write);
+  }
+  if (result && result->byte_count > arguments.size) {
+    // The caller may be killed before the kernel reaches that end.
+    co_await kernel_size.raise_size(result->end_offset);
+  }
   kernel_size.end_write(arguments.fh, arguments.offset, result);
   const WriteResult written = CO_TRY(std::move(result));
+  split.record_result(written);
   co_return request.reply_with_struct(
-      fuse_write_out{.size = static_cast<uint32_t>(written.byte_count)});
+      fuse_write_out{.size = std::min(arguments.size, static_cast<uint32_t>(written.byte_count))});
 }
 
 Task<Status> sync_inode(MountContext& context, Request& request) {

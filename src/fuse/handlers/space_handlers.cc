@@ -42,7 +42,7 @@ Task<Status> allocate_range(MountContext& context, Request& request) {
   const auto& [handle, offset, length, mode, padding] = request.get_argument<fuse_fallocate_in>();
   const NodeId node = request.get_node_id();
   KernelSize& kernel_size = context.kernel_sizes.get_size(node);
-  kernel_size.begin_change();
+  kernel_size.begin_allocation();
   const Status status = co_await run_killable_allocation(
       context.file_system, request, context.get_inode(node), static_cast<int>(mode), offset, length,
       make_open_file(context, request, handle));

@@ -3,11 +3,15 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include "fuse/coherence/split_append_gate.h"
+
 namespace tandemfs {
 namespace {
 
 constexpr Duration kLockPollInterval = std::chrono::microseconds(200);
 constexpr Duration kWriteBufferTimeout = std::chrono::seconds(2);
+// Is within the time after which the supervisor gives the reload up.
+constexpr Duration kSplitAppendTimeout = std::chrono::seconds(5);
 
 // A successor would lack the content of write buffers.
 Task<bool> may_exit(FileSystem* file_system, ExitRequest request, Duration timeout) {
@@ -26,6 +30,7 @@ Task<> serve_exit_request(std::atomic<ExitRequest>& shared_request, FileSystem* 
       continue;
     }
     if (file_system != nullptr) {
+      co_await suspend_split_appends(get_time() + kSplitAppendTimeout);
       co_await file_system->suspend_membership();
     }
     // A write may have been buffered before the session ended.
@@ -36,6 +41,7 @@ Task<> serve_exit_request(std::atomic<ExitRequest>& shared_request, FileSystem* 
     }
     if (file_system != nullptr) {
       file_system->resume_membership();
+      resume_split_appends();
     }
   }
   if (file_system != nullptr) {

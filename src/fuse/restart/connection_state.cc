@@ -432,6 +432,24 @@ SizeBounds ConnectionState::get_append_offsets(NodeId node) {
   return record != nullptr ? record->append_offsets : NodeRecord().append_offsets;
 }
 
+// The process can die between two stores, so thread_id is cleared first and set last.
+void ConnectionState::record_split_write(NodeId node, const SplitWriteRecord& write) {
+  if (NodeRecord* const record = nodes_.find_record(node)) {
+    if (write.thread_id != 0) {
+      SplitWriteRecord fields = write;
+      fields.thread_id = record->split_write.thread_id;
+      record->split_write = fields;
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+    }
+    record->split_write.thread_id = write.thread_id;
+  }
+}
+
+SplitWriteRecord ConnectionState::get_split_write(NodeId node) {
+  const NodeRecord* const record = nodes_.find_record(node);
+  return record != nullptr ? record->split_write : SplitWriteRecord();
+}
+
 void ConnectionState::record_journal_outcome(const SlotOutcome& outcome) {
   using enum RequestRecord::Outcome;
   for (RequestRecord* const request : requests_.list_records()) {

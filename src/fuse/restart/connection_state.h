@@ -22,6 +22,18 @@
 
 namespace tandemfs {
 
+// The latest write call that the kernel may have split; see coherence/split_write.h. The offsets
+// are those of its requests.
+struct SplitWriteRecord {
+  pid_t thread_id = 0;  // 0 if there is none.
+  bool is_append = false;
+  uint64_t call_number = 0;  // Among the thread's write calls.
+  uint64_t start_offset = 0;
+  // If a later request arrives, the call's data up to here is in the file.
+  uint64_t written_end_offset = 0;
+  uint64_t append_displacement = 0;  // To the offsets in the file, modulo 2^64.
+};
+
 struct NodeRecord {
   NodeId id = 0;
   InodeId inode;
@@ -34,6 +46,7 @@ struct NodeRecord {
   bool is_shared = false;      // As in NodeTable.
   // The offsets that the kernel may have chosen for an append; see kernel_size.h.
   SizeBounds append_offsets{0, INT64_MAX};
+  SplitWriteRecord split_write;
   uint64_t lookup_count = 0;
   // The IDs of the last requests that have raised and lowered lookup_count.
   uint64_t last_lookup_id = 0;
@@ -140,6 +153,9 @@ class ConnectionState {
   std::vector<NodeId> list_nodes_with_pages() const;
   const NodeRecord* find_node(NodeId node) { return nodes_.find_record(node); }
   SizeBounds get_append_offsets(NodeId node);
+  // A record of another call must follow an empty one.
+  void record_split_write(NodeId node, const SplitWriteRecord& write);
+  SplitWriteRecord get_split_write(NodeId node);
   // Is 0 until the first lookup.
   NodeId get_max_node_id() const { return fields_->max_node_id; }
   const SharedTable<NodeRecord>& get_nodes() const { return nodes_; }

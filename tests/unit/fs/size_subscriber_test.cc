@@ -29,6 +29,7 @@ class FakeKernel final : public KernelFile {
       co_await call_ended_.wait();
     }
   }
+  void record_announcing_change() override {}
   Task<std::optional<uint64_t>> read_call_byte_count(uint32_t /*thread_id*/) override {
     co_return call_byte_count_;
   }

@@ -1,0 +1,20 @@
+# 721: A write of many segments was torn, and other appends could land inside a long one
+
+**Found by** an independent tester, as [95](95-torn-vectored-write.md). Its fix was then deleted, and its test weakened from 600 segments to 96.
+
+**Symptom.** A reader or a crash could see a prefix of a small write of over 96 segments. After a fence, or a page fault of over 1 s, another node's append could land within a split append.
+Another tester showed that for reloads too: of 217 appends of 2 MiB during 20 reloads, 4 were interleaved and 4 short.
+
+**Cause.** The kernel splits such a call into requests, and each was a change of its own.
+
+**Fix.** See [the design](../split-writes.md). The first request of a small overwrite or `O_APPEND` write writes all of it. The append lock outlasts a page fault, and a reload waits for the call. An append that another has followed
+during a fence or a crash returns the bytes that it has written, and writes no more.
+
+**Test.** `VectoredWriteTest.SmallWriteOfManySegmentsIsAtomic` and `VectoredWriteRestartTest.LaterSegmentsAreNotWrittenAgain` are restored. The first,
+`SmallAppendOfManySegmentsIsAtomic` and the first three tests of `SplitAppendTest` failed without the fix, and the second did not finish. Two tests that required the bug are gone.
+
+**Cost.** One read of procfs for each overwrite or `O_APPEND` write from 256 bytes, and for each request from 256 KiB. It was not timed. A long append can also be short if another node extends the file meanwhile,
+by a truncation or a write beyond the end. A slow page fault in an append now delays the other nodes' appends, as on ext4.
+
+**Open.** A prefix is still visible for a write of many segments that extends its file without `O_APPEND` (`VectoredWriteTest.SmallExtensionOfManySegmentsIsAtomic`), and for AIO, io_uring and 32-bit programs.
+After a fence, their split appends can still be interleaved, as can one by `RWF_APPEND` whose requests are below 256 KiB.

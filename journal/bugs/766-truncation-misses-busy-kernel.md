@@ -1,0 +1,18 @@
+# 766: A truncation returned while another kernel had the old size
+
+**Found by** reading, in [111](111-attribute-change-stalls-appends.md). An independent tester reproduced it.
+
+**Symptom.** After one node's `ftruncate` had returned, `FIONREAD` on another gave the old size, while that node ran `fallocate`, or a write that waited in a page fault.
+
+**Cause.** Only a request under `i_rwsem` can lower the kernel's size. Each `fallocate` counted as a change that may be waiting for the truncating node's kernel, so the truncation did not wait for it at all.
+For any other holder it waits 1 s.
+
+**Fix.** An allocation counts as such a change only from the first transaction that changes the size or the content. Until then it takes no page cache lock and waits for no kernel, so the truncation waits for it without a timeout.
+Growth does not wait, because a store needs no `i_rwsem`.
+
+**Test.** The first two tests of `BusyKernelTruncationTest` fail without the fix. The third covers the cycle.
+
+**Cost.** A truncation waits for another node's whole allocation, as on ext4.
+
+**Open.** The size stays old until the end of a concurrent call that changes the size or the content itself, or that holds `i_rwsem` in a page fault for over 1 s
+(`BusyKernelTruncationTest.WaitsForAWriteInAPageFault`). Waiting for such a fault without a timeout was not tried: its page can belong to the same file, and wait for the truncation.

@@ -1,0 +1,102 @@
+#include "fuse/process/write_call.h"
+
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <bit>
+#include <climits>
+#include <functional>
+
+#include "fuse/process/blocking_call.h"
+#include "fuse/process/thread_files.h"
+
+namespace tandemfs {
+namespace {
+
+// A page fault in the caller's memory can take any time.
+constexpr Duration kReadTimeout = std::chrono::seconds(10);
+constexpr ptrdiff_t kMaxThreadCount = 64;
+
+std::counting_semaphore<> data_thread_slots(kMaxThreadCount);
+std::counting_semaphore<> stack_thread_slots(kMaxThreadCount);
+
+bool read_memory(pid_t thread_id, std::span<const iovec> segments, iovec output) {
+  return std::cmp_equal(
+      process_vm_readv(thread_id, &output, 1, segments.data(), segments.size(), 0), output.iov_len);
+}
+
+Bytes read_segments(pid_t thread_id, const WriteCall& call, uint64_t max_bytes) {
+  std::vector<iovec> segments(std::min<uint64_t>(call.segment_count, IOV_MAX));
+  const iovec array{std::bit_cast<void*>(call.segments_address), segments.size() * sizeof(iovec)};
+  if (!read_memory(thread_id, {&array, 1}, {segments.data(), array.iov_len})) {
+    return {};
+  }
+  size_t byte_count = 0;
+  for (const iovec& segment : segments) {
+    if (segment.iov_len > max_bytes - byte_count) {
+      return {};
+    }
+    byte_count += segment.iov_len;
+  }
+  Bytes data(byte_count);
+  return read_memory(thread_id, segments, {data.data(), data.size()}) ? data : Bytes();
+}
+
+// The stack of a running thread is empty or truncated.
+bool has_direct_transfer_frame(pid_t thread_id) {
+  const std::string call = read_thread_file(thread_id, "syscall");
+  return call == kRunningThreadText ||
+         read_thread_file(thread_id, "stack").find(" fuse_direct_io") != std::string::npos ||
+         read_thread_file(thread_id, "syscall") != call;
+}
+
+}  // namespace
+
+Task<std::optional<WriteCall>> inspect_write_call(pid_t thread_id) {
+  const auto registers = parse_system_call_registers(co_await wait_for_system_call_text(thread_id));
+  if (!registers || registers->is_32_bit) {
+    co_return std::nullopt;
+  }
+  const int64_t number = registers->number;
+  const auto& [descriptor, address, count, offset, unused, flags] = registers->arguments;
+  WriteCall call{.descriptor = static_cast<uint32_t>(descriptor),
+                 .flags = number == SYS_pwritev2 ? flags : 0};
+  if (number == SYS_write || number == SYS_pwrite64) {
+    call.byte_count = count;
+  } else if (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) {
+    call.segments_address = address;
+    call.segment_count = count;
+  } else {
+    co_return std::nullopt;
+  }
+  if (number != SYS_write && number != SYS_writev && offset != UINT64_MAX) {
+    call.offset = offset;
+  }
+  co_return call;
+}
+
+std::optional<uint64_t> read_write_call_count(pid_t thread_id) {
+  constexpr std::string_view kKey = "\nsyscw: ";
+  const std::string text = read_thread_file(thread_id, "io");
+  const size_t index = text.find(kKey);
+  return index == std::string::npos
+             ? std::nullopt
+             : std::optional<uint64_t>(std::strtoull(&text[index + kKey.size()], nullptr, 10));
+}
+
+Task<Bytes> read_write_call_data(pid_t thread_id, WriteCall call, uint64_t max_bytes) {
+  std::optional<Bytes> data =
+      co_await run_blocking_call(data_thread_slots, get_time() + kReadTimeout,
+                                 std::bind_front(read_segments, thread_id, call, max_bytes));
+  co_return std::move(data).value_or(Bytes());
+}
+
+// Those files wait for a lock that the thread holds in execve, where it can wait for this daemon.
+Task<bool> may_be_in_direct_transfer(pid_t thread_id) {
+  const std::optional<bool> result =
+      co_await run_blocking_call(stack_thread_slots, get_time() + kReadTimeout,
+                                 std::bind_front(has_direct_transfer_frame, thread_id));
+  co_return result.value_or(false);
+}
+
+}  // namespace tandemfs
