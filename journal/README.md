@@ -75,6 +75,8 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 
 ## Failures and recovery
 
+- [One order of fitness for coordinators and replayers](fitness.md)
+- [File locks across a silence, a crash and a reload](file-lock-survival.md)
 - [Membership: timing and decisions](membership.md)
 - [Recovery: the argument](recovery.md)
 - [No ping where the lease is proof](clock-mode.md)
@@ -87,6 +89,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 
 ## The kernel
 
+- [What a restart keeps of calls and dentries](restart-state-of-names.md)
 - [The FUSE adapter: keeping the kernel from deciding anything](fuse-adapter.md)
 - [Dispatching FUSE requests](fuse-dispatch.md)
 - [Past the kernel's rename mutex](concurrent-renames.md)
@@ -120,6 +123,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 
 ## Mail workloads and the library
 
+- [How an import knows that a copy is current](import-comparison.md)
 - [Mail servers](mail-servers.md)
 - [What a message costs from delivery to removal](message-life.md)
 - [The lock traffic of a message's life](mailbox-locks.md)

@@ -272,23 +272,19 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 From reading, or seen once. None has a test.
 
 - **Directory moves:** a node without `CAP_SYS_ADMIN`
-  keeps directories with failed lookups (68). `open(O_CREAT)` can give ESTALE if a file that only the kernel may open appears twice in one call (57).
-  After a restarted `open(O_CREAT)` has failed at an ancestor, an equal call may follow a removed symbolic link (151).
-  A change of a size stops waiting for a kernel whose inode lock is held for seconds (111).
+  keeps directories with failed lookups (68).
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
-  A user who learns the volume id may forge a page that the repair of a damaged chunk header accepts (106). In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
-- **Restarts:** two steps of the recovery of requests have no test (7). A restart forgets deferred lookup errors, and the
-  source of a rename onto a known directory. One during a rename's second attempt may give ESTALE (157).
-  A restarted process may join another volume briefly, if that is being served.
-- **Locks:** on Linux 6.1, an idle `flock` holder still ran 2 s after its restarted node had answered others; its own calls are checked. Dovecot once logged "duplicate transaction log sequence" after a pause.
+  In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
+- **Restarts:** two steps of the recovery of requests have no test (7).
+- **Locks:** a new coordinator may restart the 15 leases of a silent node. On Linux 6.1, an idle `flock` holder still ran 2 s after its restarted node had answered others; its own calls are checked. Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Mail:** kills of node processes, which kill lock holders, damaged Dovecot's mdbox and mbox files. So did kills of its sessions on a local disk.
   After kills of supervisors, Dovecot once logged "UIDs not ordered" and changed a UID; the harness may have removed a live lock file.
 - **Space:** a refused mount of its id may make a node that is cut off count as exited, which shortens the time that its unlinked files are kept (23). A node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
-- **Names:** the symbolic link that a restarted `open` keeps may outlive its call (57, 151).
-- **Storage:** a delayed read of the view record may log a false "volume lacks writes".
-- **Stalls:** two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
+- **Storage:** a damaged progress sector made the block server refuse the current image. A blocked iSCSI path may delay a takeover, since the paths are tried in turn. `import` clamps times after 2262 without an error.
+  A delayed read of the view record may log a false "volume lacks writes".
+- **Stalls:** one node's link to the coordinator with a round trip of 0.8 to 0.95 s stalled others for up to 7 s on a loaded machine (481), and at 1.4 s that node was once fenced. Two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
 - **Operation:** the mount helper polls `findmnt` every 50 ms, which took over 30 s of CPU in a loaded emulator. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.

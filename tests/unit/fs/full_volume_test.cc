@@ -1,6 +1,7 @@
 // The cost of ENOSPC, in simulated time.
 
 #include "file_system_fixture.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -71,6 +72,30 @@ TEST_F(RootReserveTest, UserWritesAllPreallocatedBlocks) {
   }
   EXPECT_EQ(get_error(write(0, file, kFileBytes, "data")), ENOSPC);
   EXPECT_EQ(get_error(create(0, root, "directory", S_IFDIR | 0755)), ENOSPC);
+}
+
+TEST_F(RootReserveTest, ExtentNodesOfUsersLeaveSpaceForRoot) {
+  constexpr uint64_t kFileBytes = 15 * kBlockBytes;
+  ASSERT_TRUE(set_attributes(0, root, {.mode = 0777}));
+  const InodeId root_file = create_file(0, root, "root");
+  caller.uid = 5001;
+  std::vector<InodeId> files;
+  while (const Result<Attributes> file = create(0, root, std::to_string(files.size()))) {
+    if (!run(0, get_node(0).allocate_range(caller, file->id, 0, 0, kFileBytes))) {
+      break;
+    }
+    files.push_back(file->id);
+  }
+  ASSERT_GT(files.size(), 500);
+  for (const InodeId file : files) {
+    for (uint64_t offset = 0; offset < kFileBytes; offset += 2 * kBlockBytes) {
+      ASSERT_THAT(get_error(write(0, file, offset, "data")), testing::AnyOf(0, ENOSPC));
+    }
+  }
+  caller.uid = 0;
+  const int error = get_error(write(0, root_file, 0, std::string(16 * kBlockBytes, 'r')));
+  ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
+  EXPECT_KNOWN_BUG(855, error == 0);
 }
 
 class FullOrphanTableTest : public FileSystemTest {
