@@ -10,6 +10,38 @@ and [verdict-review.md](verdict-review.md) that of the cases that became [limits
 Each open bug has a line in the [README](../../README.md#known-issues) and an expected failure (`tests/known_bugs/known_bug.h`), which `ctest` reports as skipped when the bug shows.
 
 - 481: [A node behind a very slow link stalls others for more than 3 s](481-very-slow-link-stalls-others.md)
+- 627: [An outage of over 2 minutes makes Dovecot reuse UIDs](627-long-outage-reuses-uids.md)
+- 632: [A mass removal stalls other nodes' creates in that directory](632-mass-removal-stalls-others.md)
+- 633: [Some removals starve after each node has polled the directory](633-removals-starve.md)
+- 634: [The block server's and a node's memory grow with the number of callers](634-memory-grows-with-callers.md)
+- 643: [On multipath, the block server writes one range at a time](643-queue-depth-one-on-multipath.md)
+- 707: [A paused node loses an open, unlinked file across a restart of all lock servers](707-paused-node-loses-unlinked-file.md)
+- 715: [A lock was lost for another range of its file, or for a collision of hashes](715-inexact-record-loses-lock.md)
+- 716: [A process that may have lost a lock gets EIO until it exits](716-bystander-of-a-lost-lock-gets-eio.md)
+- 721: [A write of many segments was torn, and other appends could land inside a long one](721-split-writes.md)
+- 725: [The node's helper threads need its mount, and keep it busy](725-helpers-need-the-mount.md)
+- 726: [The unlink of an open file needs space](726-unlink-of-an-open-file-needs-space.md)
+- 729: [A directory's times after a clock that was ahead (partly fixed)](729-directory-times-after-a-wrong-clock.md)
+- 731: [Four results that ext4 would not give](731-differences-from-ext4.md)
+- 733: [Behind a lost chunk header, a repair takes file data for metadata](733-repair-accepts-forged-pages.md)
+- 737: [One damaged page stops the recovery of a whole journal](737-unreplayable-page-stops-recovery.md)
+- 738: [One unwritable block, or full thin storage, stalls all nodes](738-unwritable-storage-stalls-all-nodes.md)
+- 740: [A starved node keeps its lease and stalls others](740-starved-node-stalls-others.md)
+- 741: [A failover with a dead node stalls for more than 3 s](741-failover-with-a-dead-node.md)
+- 743: [The standby does not replace an owner that has half failed](743-standby-keeps-a-half-failed-owner.md)
+- 744: [A standby whose device rejects writes fences the owner](744-standby-with-an-unwritable-device.md)
+- 745: [An owner that stops cleanly is fenced if its final sync is slow](745-slowly-stopping-owner-is-fenced.md)
+- 746: [The power fence turns off a healthy node of an older protocol](746-power-fence-during-an-upgrade.md)
+- 747: [Two faults of lock servers or their links make callers wait without bound](747-calls-wait-for-lock-servers.md)
+- 748: [A listing blocks changes of its directory](748-listing-blocks-changes.md)
+- 749: [A node with many open files or known directories is slow after a restart or rejoin](749-slow-node-after-a-restart.md)
+- 761: [`snapshot create` needs a fast reflink and much free space](761-snapshot-needs-time-and-space.md)
+- 765: [`open(O_CREAT)` followed a removed symbolic link, or gave ESTALE](765-restarted-create.md)
+- 766: [A truncation returned while another kernel had the old size](766-truncation-misses-busy-kernel.md)
+- 800: [A walk can wait for tens of seconds in a directory that never stops moving](800-walk-starves-in-a-moving-directory.md)
+- 811: [A node behind a firewall that sends TCP resets counts as ended](811-reset-connections-count-as-an-exit.md)
+- 822: [A copy into a get's buffer continues after `umount --force`](822-copy-after-forced-unmount.md)
+- 855: [A user's extent nodes can use up root's reserve](855-extent-nodes-exhaust-the-reserve.md)
 
 ## Fixed, refused or settled as a limit
 
@@ -266,6 +298,78 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 491 | [A corrupt chunk header stopped every recovery that had a page of the chunk](491-chunk-header-stops-recovery.md) |
 | 520 | [EINVAL for a rename that was queued behind one whose target had just been moved](520-einval-behind-a-queued-rename.md) |
 | 540 | [A create retried forever in a bucket that contradicted its index](540-stale-bucket-retried-forever.md) |
+| 601 | [A delta from an earlier use of a block made a journal unreplayable](601-stale-delta-base.md) |
+| 602 | [A checkpoint dropped an acknowledged write](602-checkpoint-drops-write.md) |
+| 603 | [On multipath, the fence aborted nothing](603-multipath-preempt-without-abort.md) |
+| 604 | [`import` gives a partial file its final name](604-import-names-partial-file.md) |
+| 605 | [A failed `snapshot create` deleted another host's snapshot](605-snapshot-deletes-other-capture.md) |
+| 606 | [After SIGTERM to a node, its unit stayed down and Postfix bounced mail](606-stopped-unit-bounces-mail.md) |
+| 607 | [A put gives a file any group, with the set-group-ID bit](607-put-sets-foreign-group.md) |
+| 608 | [A put stores an ACL that makes the file unreadable](608-put-stores-invalid-acl.md) |
+| 609 | [A get returns a prefix of one write](609-get-returns-torn-write.md) |
+| 610 | [A preloaded rename that has taken effect returns ENOENT](610-preloaded-rename-repeated.md) |
+| 611 | [`close` returns 0 for an empty file that then gives EIO](611-close-confirms-lost-empty-file.md) |
+| 612 | [A repeated `import` keeps an obsolete copy](612-import-trusts-change-time.md) |
+| 613 | [A directory's old name resolved after a restart](613-old-name-resolves-after-restart.md) |
+| 614 | [A resumed rename left another directory a wrong `..`](614-resumed-rename-detaches-directory.md) |
+| 615 | [A kill during the move of a dentry left `..` wrong](615-restart-during-dentry-move.md) |
+| 616 | [`..` gave the old parent after a rename had returned](616-parent-stale-during-follow.md) |
+| 617 | [`..` gave ESTALE in a removed or very deep directory](617-parent-gives-estale.md) |
+| 618 | [A rename gave ESTALE across a restart](618-rename-estale-across-restart.md) |
+| 619 | [A reload failed or shortened large writes](619-reload-fails-large-writes.md) |
+| 620 | [A stream that `seekdir` had only positioned gave EIO after a restart](620-positioned-stream-after-restart.md) |
+| 621 | [Established watches got EMFILE after a reload](621-watches-after-restart.md) |
+| 622 | [A reload with another cluster's servers lost the mounts](622-reload-with-wrong-servers.md) |
+| 623 | [A lost create deadlocked with a fanotify permission listener](623-lost-create-with-scanner.md) |
+| 624 | [A waiting watch, or a long put, made a planned stop fail](624-stop-with-waiting-watch.md) |
+| 625 | [A node's crash or pause changed Dovecot's UIDs](625-node-fault-changes-uids.md) |
+| 626 | [A node with busy lock holders could not be reloaded](626-busy-node-cannot-be-reloaded.md) |
+| 628 | [A 32-bit program saw every directory as empty](628-32-bit-listing-is-empty.md) |
+| 629 | [Puts that wait for the orphan table prevent its growth](629-puts-block-the-orphan-table.md) |
+| 630 | [Crashes of idle machines stall a node that replaces files](630-grace-period-keeps-new-files.md) |
+| 631 | [A rejoin lost uncontended locks if there were many](631-rejoin-loses-uncontended-locks.md) |
+| 635 | [A journal of an odd number of blocks made its node fence itself](635-odd-journal-size.md) |
+| 636 | [A user's writes into preallocated space fail at root's reserve](636-reserve-fails-preallocated-writes.md) |
+| 637 | [One cut link to the coordinator fences a healthy node](637-one-cut-link-fences-a-node.md) |
+| 638 | [A lock server that one node cannot reach wins the election](638-election-ignores-a-broken-link.md) |
+| 639 | [A coordinator with a slow link to the block server stalls all nodes](639-slow-coordinator-link.md) |
+| 640 | [Lock servers that have handed over as slow replace no failed coordinator](640-slow-servers-never-take-over.md) |
+| 641 | [A lock server just within the peer timeout keeps its shards](641-slow-server-keeps-its-shards.md) |
+| 642 | [A failed node's journal goes to a slow node](642-slow-replayer.md) |
+| 644 | [A restored snapshot powered off healthy machines](644-copy-powers-off-the-original.md) |
+| 645 | [A restored copy made the original refuse its own image](645-copy-shares-the-mark.md) |
+| 646 | [A standby with a device of the size before `grow` took over](646-standby-with-a-small-device.md) |
+| 647 | [A standby served an older, released copy beside the owner](647-standby-serves-a-released-copy.md) |
+| 648 | [One failed path kept a host from reserving the disk](648-multipath-path-down.md) |
+| 649 | [The snapshot's timeout killed `lvcreate` while the volume was suspended](649-capture-killed-while-suspended.md) |
+| 650 | [The daily snapshot never ran beside a standby](650-snapshot-timer-beside-standby.md) |
+| 651 | [The manual's restore of a mailbox gave UIDs to other messages](651-mailbox-restore-reuses-uids.md) |
+| 652 | [`scrub` and `fsck --verify-data` reported `clean` beside a file that gave EIO](652-checks-miss-unreadable-files.md) |
+| 653 | [A node without the block server, and corrupt metadata, raised no alert](653-silent-node-faults.md) |
+| 654 | [A package upgrade ran no `daemon-reload`](654-upgrade-without-daemon-reload.md) |
+| 655 | [`import` copies no file that has an attribute of the source's filesystem](655-import-foreign-attribute.md) |
+| 656 | [A migration never completes](656-migration-never-completes.md) |
+| 657 | [`import` loses access times, and leaves a temporary file](657-import-access-times-and-leftovers.md) |
+| 658 | [The watch of a removed directory stays silent](658-watch-of-removed-directory.md) |
+| 659 | [With system call auditing, two nodes won one `O_EXCL` name](659-lost-create-with-auditing.md) |
+| 660 | [An exchange was applied twice, and a coalesced rename ignored its expected target](660-exchange-applied-twice.md) |
+| 665 | [Four calls do not end the buffering of a file](665-calls-that-keep-buffering.md) |
+| 710 | [`rmdir`, or a rename onto a directory, gave EBUSY](710-racing-removal-gives-ebusy.md) |
+| 711 | [A restarted rename could fail for an outdated ancestry](711-restarted-rename-fails-for-outdated-ancestry.md) |
+| 712 | [A crash of the node's process failed the writes beyond 32 MiB](712-crash-fails-large-writes.md) |
+| 713 | [Listings beyond 16 MiB gave EIO after a crash if `/tmp` was full](713-listing-with-full-temporary-directory.md) |
+| 714 | [A crash, a forced reload or a short pause killed lock holders](714-node-fault-kills-lock-holders.md) |
+| 760 | [`reload` exited with 0 for a wrong key or address](760-reload-with-wrong-key.md) |
+| 801 | [A rename succeeded and changed nothing](801-rename-succeeds-without-effect.md) |
+| 810 | [A live node that heard no server counted as ended](810-live-node-counts-as-ended.md) |
+| 820 | [Calls took effect after `umount --force` had ended them](820-calls-after-forced-unmount.md) |
+| 821 | [A node left mounted across `mkfs --force` locked all others out](821-node-of-replaced-volume.md) |
+| 850 | [After damage to the stamp, the repair gave up an intact log](850-lost-stamp-refuses-own-log.md) |
+| 851 | [The repair gave shared blocks to a stale inode](851-repair-gives-blocks-to-stale-inode.md) |
+| 852 | [The repair adopted a superblock from a stored file](852-repair-adopts-foreign-superblock.md) |
+| 853 | [After a misdirected write, the repair named a file in another directory](853-repair-names-file-in-wrong-directory.md) |
+| 854 | [The repair's failing blocks filled the volume, or replaced a hole](854-repair-placeholders.md) |
+| 860 | [Results that differed from those of ext4, and were not listed](860-small-differences-from-ext4.md) |
 
 ## Leads
 
