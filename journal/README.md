@@ -89,6 +89,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 
 ## The kernel
 
+- [Joining the requests of one write call](split-writes.md)
 - [What a restart keeps of calls and dentries](restart-state-of-names.md)
 - [The FUSE adapter: keeping the kernel from deciding anything](fuse-adapter.md)
 - [Dispatching FUSE requests](fuse-dispatch.md)
