@@ -63,3 +63,18 @@ f7b7a14 and 3144e4a, by the same method. The fix of [10](10-damaged-tail.md) giv
 | Onto one name | 3,097; 3,169; 2,780 | 1,659; 1,628; 1,680 | 0.54 |
 | One writer, 4 KiB calls, MB/s | 91.0; 68.7; 90.2 | 1.7; 1.7; 1.8 | 0.02 |
 | One writer, 1 MiB calls, MB/s | 839; 848; 807 | 169; 178; 192 | 0.21 |
+
+## The fixes after 502501e2
+
+502501e2 and 6a4fdf8d ran alternately, three times each, with 64 nodes. The first two rows are bound, with 8 mounts and 50,000 entries. All runs are listed, in order.
+The steal time varied twentyfold and decides the rates, so they show neither a gain nor a loss.
+
+| | 502501e2 | 6a4fdf8d |
+| --- | --- | --- |
+| `continuous`, deliveries/s | 25,456; 18,874; 18,611 | 24,017; 18,442; 24,119 |
+| A node's CPU time for each, µs (steal) | 534 (97); 618 (291); 614 (329) | 583 (109); 649 (282); 574 (113) |
+| `stoppable`, deliveries/s | 18,809; 20,419; 19,767 | 22,866; 14,496; 17,735 |
+| A node's CPU time for each, µs (steal) | 807 (131); 778 (67); 782 (108) | 725 (16); 936 (353); 844 (180) |
+| Onto one name, unbound, on a quiet host | 4,787; 4,673; 4,828 | 4,738; 4,914; 5,082 |
+
+At equal steal time, a `continuous` node takes 5 to 9% more CPU time. The fixes were not measured one by one. The compiler profile has not been updated, so each changed function has lost its own.
