@@ -26,3 +26,21 @@ The longest stall of a survivor was 3.4 s, after a node's kill, which exceeds th
 - The tests that were restored to their strict form, and those that the fixes of 721 replaced.
 
 A tester found that the history rule `stall` now excuses more than a wait for a silent node's lock, and that `lock-holder-killed` does not enforce the 15 leases.
+
+## CI on a starved host
+
+6a4fdf8d passed `.ci/run`. A second run of the same code, beside an emulated machine and with 53 to 75% steal time in two samples, was stopped after 847 of 2,937 tests.
+Four had failed, and each then passed twice on an idle machine:
+
+- `ConcurrentDirectoryMovesGiveNoSpuriousError` and `EmptyFilesFillTheVolumeAndTheirSpaceBecomesData` ran past the harness's limit of 300 s.
+- `SeekInACreatedFileDoesNotBlockSendfileDuringRemoteTruncations` counted one `fuse.size_update_timeouts`.
+- `CopyOfABusyDirectoryStaysRightThroughFaults` kept a correct copy, but did not reach the race that it asserts.
+
+## The units under systemd
+
+`tests/packaging/run-in-vm` has not passed with these fixes.
+
+- On 6a4fdf8d and the starved host, it failed at the abort step and at the late block server. Coordinator takeovers interrupted recoveries repeatedly; b914b1b8 is a suspect.
+- On eac91890 and an idle host, it passed the first boot, the reboot and the move of the volume, and failed in "Freezing the owner": the start of `second-standby` was cancelled.
+  The likely cause is the test's fence command, whose `systemctl stop` was still running. The later steps did not run.
+- That run printed nothing for about 90 s after it enabled the standby. The cause is unknown; the duration equals systemd's default stop timeout.
