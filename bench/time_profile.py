@@ -46,6 +46,14 @@ def read_machine_ticks() -> Totals:
     return {"all": sum(ticks), "idle": ticks[3] + ticks[4], "steal": ticks[7]}
 
 
+def read_disk_counters(path: Path | None) -> Totals:
+    if path is None or not path.exists():  # tmpfs has no disk.
+        return {}
+    fields = [float(field) for field in path.read_text().split()]
+    return {"reads": fields[0], "read_ms": fields[3], "writes": fields[4],
+            "written_bytes": 512 * fields[6], "write_ms": fields[7]}
+
+
 def read_wait_channels(pid: int) -> Iterator[str]:
     """Yields the kernel function in which each descendant's delivering threads sleep."""
     try:
@@ -64,7 +72,7 @@ def subtract_totals(first: Totals, last: Totals) -> Totals:
             if value != first.get(name, 0)}
 
 
-def record_profile(urls: dict[str, str], command: list[str]) -> None:
+def record_profile(urls: dict[str, str], disk_path: Path | None, command: list[str]) -> None:
     samples: list[dict[str, Any]] = []
     for url in urls.values():  # An unreachable daemon must not leave the generator running.
         read_metrics(url)
@@ -73,6 +81,7 @@ def record_profile(urls: dict[str, str], command: list[str]) -> None:
         while generator.poll() is None:
             start_time = time.time()
             samples.append({"time": start_time, "machine": read_machine_ticks(),
+                            "disk": read_disk_counters(disk_path),
                             "channels": Counter(read_wait_channels(generator.pid)),
                             "metrics": {name: read_metrics(url) for name, url in urls.items()}})
             time.sleep(max(start_time + SAMPLE_INTERVAL_SECONDS - time.time(), 0))
@@ -91,6 +100,7 @@ def record_profile(urls: dict[str, str], command: list[str]) -> None:
         "result": result,
         "seconds": last["time"] - first["time"],
         "machine": subtract_totals(first["machine"], last["machine"]),
+        "disk": subtract_totals(first["disk"], last["disk"]),
         "channels": sum((sample["channels"] for sample in samples), Counter[str]()),
         "daemons": {name: subtract_totals(parse_metrics(first["metrics"][name]),
                                           parse_metrics(last["metrics"][name])) for name in urls}}))
@@ -169,6 +179,14 @@ def print_waits(total: Totals, servers: Totals, terms: Totals) -> None:
               "sends": "net_send_calls", "FUSE": "fuse_requests"}.items()}))
 
 
+def print_disk(disk: Totals, delivery_count: float) -> None:
+    print(f"disk: {disk['writes'] / delivery_count:.2f} writes of "
+          f"{disk['write_ms'] / max(disk['writes'], 1):.2f} ms, "
+          f"{disk['written_bytes'] / delivery_count / 1000:.1f} kB, "
+          f"{disk['reads'] / delivery_count:.2f} reads of "
+          f"{disk['read_ms'] / max(disk['reads'], 1):.2f} ms")
+
+
 def print_tail(nodes: list[Totals], kernel_lock_share: float) -> None:
     print("finished, s: " + format_terms(
         {f"{percent}%": nodes[math.ceil(len(nodes) * percent / 100) - 1]["finish_seconds"]
@@ -224,6 +242,8 @@ def print_report(profiles: list[dict[str, Any]]) -> None:
     terms = split_latency(total, kernel_lock_share)
     print(f"mean {sum(terms.values()):.2f} ms = {format_terms(terms)}")
     print_waits(total, servers, terms)
+    if profiles[0]["disk"]:
+        print_disk(sum_totals([profiles[0]["disk"]]), count_sampled_deliveries(total))
     print_tail(nodes, kernel_lock_share)
     print_threads(profiles[0], total)
     if os.environ.get("ALL_COUNTERS") == "1":
@@ -238,11 +258,12 @@ def main() -> None:
     record = actions.add_parser("record")
     record.add_argument("--daemon", nargs=2, action="append", metavar=("NAME", "URL"),
                         required=True, help="block, lock-K or node-N, and its metrics")
+    record.add_argument("--disk", type=Path, help="the file `stat` of the volume's disk, in sysfs")
     record.add_argument("command", nargs="+")
     actions.add_parser("report")
     arguments = parser.parse_args()
     if arguments.action == "record":
-        record_profile(dict(arguments.daemon), arguments.command)
+        record_profile(dict(arguments.daemon), arguments.disk, arguments.command)
     elif profiles := [json.loads(line) for line in sys.stdin]:
         print_report(sorted(profiles, key=lambda profile: "block" not in profile["daemons"]))
     else:

@@ -5,7 +5,7 @@
 # limits each run of the benchmark, with its preparation and verification (default: 300 s).
 # CLUSTER_OPTIONS are added to every `cluster up`, such as `--clock-mode stoppable`.
 # GENERATOR is the program that runs the benchmark, so that two builds can get the same load.
-# With PRELOAD=1, it renames through the preload library.
+# With PRELOAD=1, it renames through the preload library. storage.sh has the choices of storage.
 #
 # Two settings model separate machines. With SERVER_CPU_COUNT, the servers get that many CPUs, and
 # each node is bound to one of the others, together with the generator's threads for its mounts.
@@ -27,20 +27,28 @@ if [[ $("$tandemfs" cluster up --help) != *--clock-mode* ]]; then
   common_options=$(sed -E 's/--clock-mode[ =]+[a-z]+//' <<<"$common_options")
 fi
 read -ra common_cluster_options <<<"$common_options"
+# shellcheck source=bench/workloads/storage.sh
+source "$(dirname "${BASH_SOURCE[0]}")/storage.sh"
+
+stop_daemons() {
+  "$tandemfs" cluster down "$cluster" >/dev/null
+  stop_standby
+}
 
 stop_cluster() {
   if [[ -d $cluster ]]; then
-    "$tandemfs" cluster down "$cluster" >/dev/null
+    stop_daemons
+    if mountpoint -q "$cluster/ext4"; then umount "$cluster/ext4"; fi
     rm -rf --one-file-system "$cluster"
   fi
 }
-trap 'stop_cluster; rm -rf --one-file-system "$work_directory"' EXIT
+trap 'reset_loop_devices; stop_cluster; rm -rf --one-file-system "$work_directory"' EXIT
 
 # Sets `cpu_options` for run_bench.
 bind_processes() {
-  local pid_file mount node cpus=()
-  for pid_file in "$cluster"/run/{block,lock-*}.pid; do
-    taskset --all-tasks --cpu-list --pid "0-$((SERVER_CPU_COUNT - 1))" "$(<"$pid_file")"
+  local pid mount node cpus=()
+  for pid in $(cat "$cluster"/run/{block,lock-*}.pid) $standby_pid; do
+    taskset --all-tasks --cpu-list --pid "0-$((SERVER_CPU_COUNT - 1))" "$pid"
   done
   for mount in ${mounts//,/ }; do
     node=${mount##*/} node=${node%.*}
@@ -54,11 +62,12 @@ bind_processes() {
 
 # restart_cluster NODE_COUNT [OPTION...] keeps the volume, if there is one, and sets `mounts`.
 restart_cluster() {
-  if [[ -d $cluster ]]; then
-    "$tandemfs" cluster down "$cluster" >/dev/null
+  if [[ -d $cluster/mnt ]]; then
+    stop_daemons
     rm -rf --one-file-system "${cluster:?}/mnt"
   fi
   "$tandemfs" cluster up "$cluster" --nodes "$@" "${common_cluster_options[@]}" >/dev/null
+  start_standby
   chown nobody "$cluster/mnt/0"
   mounts=$(printf '%s\n' "$cluster"/mnt/* | sort -V | paste -sd,)
   if [[ -n ${SERVER_CPU_COUNT:-} ]]; then bind_processes >/dev/null; fi
@@ -67,6 +76,7 @@ restart_cluster() {
 # start_cluster NODE_COUNT [OPTION...] formats a new volume.
 start_cluster() {
   stop_cluster
+  format_storage "$1"
   restart_cluster "$@"
 }
 
