@@ -10,4 +10,4 @@
 
 **Test.** `RootReserveTest.UserWritesAllPreallocatedBlocks` fails at its eighth write without the fix. It also checks that data blocks and directory pages are still refused.
 
-**Cost.** Users' extent trees can take the reserve, at worst all of it ([855](855-extent-nodes-exhaust-the-reserve.md)).
+**Cost.** Users' extent trees could take the reserve, at worst all of it, until such writes needed no node any more ([855](855-extent-nodes-exhaust-the-reserve.md)).

@@ -39,7 +39,8 @@ struct Extent {
   bool has_checksums() const { return is_checksummed() && !is_unwritten(); }
   // Whether it holds data that format 1 or 2 has written.
   bool lacks_checksums() const { return !is_checksummed() && !is_unwritten(); }
-  // What it takes of a page's capacity. Writing an unwritten extent does not increase that.
+  // What it takes of a page's capacity unless it is packed. The checksums of unwritten blocks
+  // count.
   size_t get_entry_bytes() const {
     return kHeaderBytes + (is_checksummed() ? block_count * sizeof(BlockChecksum) : 0);
   }
@@ -48,7 +49,15 @@ struct Extent {
 // A small file has one extent.
 using ExtentList = SmallVector<Extent, 1>;
 
+// A page whose entries exceed its capacity is *packed*: each sequence of checksummed entries that
+// one extent would map but for kExtentFlagUnwritten is stored under one header. Writing or zeroing
+// checksummed blocks therefore never changes sum_entry_bytes, and needs no free space. Decoding
+// yields ordinary entries.
+
+// What `entries` take of a page's capacity if it is packed.
 size_t sum_entry_bytes(std::span<const Extent> entries);
+// Whether a page with `entries` is packed, which requires kFeaturePackedExtents.
+bool needs_packing(std::span<const Extent> entries, size_t capacity_bytes);
 // How many of the first `entries` fit in `capacity_bytes`.
 size_t count_fitting_entries(std::span<const Extent> entries, size_t capacity_bytes);
 
@@ -63,7 +72,7 @@ uint64_t get_max_end_block(const Extent& extent);
 // Appends `next` to `extent` if one entry can hold both.
 bool try_merge_extents(Extent& extent, const Extent& next);
 
-void append_extents(Bytes& image, std::span<const Extent> entries);
+void append_extents(Bytes& image, std::span<const Extent> entries, size_t capacity_bytes);
 // Appends to `entries`. Returns false if `bytes` is malformed or exceeds `capacity_bytes`.
 bool decode_extents(ByteSpan bytes, size_t capacity_bytes, ExtentList& entries);
 
@@ -77,6 +86,8 @@ struct ExtentPage : FieldsType {
 
   ExtentList items;
 
+  bool is_packed() const { return needs_packing(items, kCapacityBytes); }
+
   // Returns an unsealed image.
   Bytes encode() const {
     const size_t item_bytes = sum_entry_bytes(items);
@@ -85,7 +96,7 @@ struct ExtentPage : FieldsType {
     image.reserve(sizeof(PageHeader) + sizeof(Fields) + item_bytes);
     append_struct(image, PageHeader{.type = kType});
     append_struct<Fields>(image, *this);
-    append_extents(image, items);
+    append_extents(image, items, kCapacityBytes);
     return image;
   }
 

@@ -35,7 +35,9 @@ inline constexpr uint64_t kFeatureGrown = 4;
 inline constexpr uint64_t kFeatureUncountedSubdirectories = 8;
 // An orphan table may have entries with is_truncation.
 inline constexpr uint64_t kFeatureTruncationEntries = 16;
-inline constexpr uint64_t kKnownFeatures = kFeatureTruncationEntries |
+// An inode or an extent node may be packed. See format/extent.h.
+inline constexpr uint64_t kFeaturePackedExtents = 32;
+inline constexpr uint64_t kKnownFeatures = kFeaturePackedExtents | kFeatureTruncationEntries |
                                            kFeatureUncountedSubdirectories | kFeatureGrown |
                                            kFeatureXattrs | kFeatureUnwrittenExtents;
 // Set while the volume is inconsistent because of a repair in progress.

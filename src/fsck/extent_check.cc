@@ -50,8 +50,12 @@ struct ExtentWalk {
     }
   }
 
-  void visit_leaf(std::span<const Extent> extents, KeyRange range) {
-    for (const Extent& extent : extents) {
+  void visit_leaf(const auto& page, KeyRange range) {
+    if (page.is_packed() && (context.superblock.required_features & kFeaturePackedExtents) == 0) {
+      context.add_error("inode {:#x} has packed extents, but the superblock lacks that feature",
+                        inode_address);
+    }
+    for (const Extent& extent : page.items) {
       if (extent.file_block < std::max(end_block, range.first_block) ||
           extent.file_block >= range.end_block) {
         context.add_error("inode {:#x} has a misordered or overlapping extent at file block {}",
@@ -107,7 +111,7 @@ struct ExtentWalk {
           "depth {} and at least one entry",
           address, node->inode_address, node->depth, node->items.size(), inode_address, depth);
     } else if (depth == 0) {
-      visit_leaf(node->items, range);
+      visit_leaf(*node, range);
       if (context.verifies_data) {
         co_await verify_leaf(node->items);
       }
@@ -127,7 +131,7 @@ Task<Status> check_extent_tree(CheckContext& context, SpaceMap& space, uint64_t 
     walk.block_count = CO_TRY(co_await check_xattrs(context, space, address, inode));
   }
   if (inode.extent_depth == 0) {
-    walk.visit_leaf(inode.items, {});
+    walk.visit_leaf(inode, {});
     if (context.verifies_data) {
       co_await walk.verify_leaf(inode.items);
     }

@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "format/xattr_page.h"
+#include "fs/allocation/features.h"
 
 namespace tandemfs {
 namespace {
@@ -16,7 +17,7 @@ constexpr size_t kMaxFreedExtentCount =
     SlotAllocator::kMaxFreedRunCount - kMaxExtentDepth - kMaxXattrPageCount - 2;
 
 // An insertion leaves this room in a node, and in an inode with preallocated blocks. A full volume
-// then still permits a hole there, and sequential writes to those blocks.
+// then still permits a hole there.
 constexpr size_t kSpareBytes = 2 * Extent::kHeaderBytes;
 
 using Entries = ExtentList;
@@ -40,14 +41,17 @@ Result<Entries> read_node(Transaction& transaction, const Inode& inode, uint64_t
 void write_node(Transaction& transaction, const Inode& inode, uint64_t address, uint64_t depth,
                 Entries entries) {
   const ExtentNodePage node{{inode.get_address(), depth}, std::move(entries)};
+  if (node.is_packed()) {
+    require_feature(transaction, kFeaturePackedExtents);
+  }
   transaction.write_image(inode.get_resource(), address, node.encode());
 }
 
 // Moves `entries` into a new node and returns the entry that points to it.
 Result<Extent> create_node(Transaction& transaction, Inode& inode, uint64_t depth,
                            Entries entries) {
-  // A write into preallocated blocks, or a punched hole, must not fail while only root's reserve is
-  // free. The mapped blocks, which the reserve does limit, bound the number of nodes.
+  // A change of mapped blocks must not fail while only root's reserve is free. Users cannot exhaust
+  // it that way: a hole frees a block, and only the extents of formats 1 and 2 grow when written.
   const uint64_t address =
       TRY(transaction.allocate_unit(ChunkKind::kPages, ReserveAccess::kAnyCaller));
   Extent pointer{.file_block = entries.front().file_block, .address = address};
@@ -170,6 +174,8 @@ Status edit_tree(Transaction& transaction, Inode& inode, const LeafEdit& edit) {
     const Extent pointer = TRY(create_node(transaction, inode, inode.extent_depth, inode.items));
     inode.items = {pointer};
     ++inode.extent_depth;
+  } else if (inode.is_packed()) {
+    require_feature(transaction, kFeaturePackedExtents);
   }
   return {};
 }

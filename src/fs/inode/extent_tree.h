@@ -20,8 +20,8 @@ Result<ExtentList> find_extents(Transaction& transaction, const Inode& inode, ui
 
 // Maps blocks that are not mapped yet.
 Status insert_extent(Transaction& transaction, Inode& inode, Extent extent);
-// Sets the flags and checksums of blocks that one entry maps. New checksums for a written,
-// checksummed extent allocate no node.
+// Sets the flags and checksums of blocks that one entry maps. It allocates no node if that
+// entry is checksummed.
 Status update_extent(Transaction& transaction, Inode& inode, Extent extent);
 
 // Makes the mapped blocks from `first_block` towards `end_block` unwritten, as many as one

@@ -38,6 +38,10 @@ ExtentList merge_extents(ExtentList extents) {
   return merged;
 }
 
+void add_required_features(Superblock& superblock, const auto& extent_page) {
+  superblock.required_features |= extent_page.is_packed() ? kFeaturePackedExtents : 0;
+}
+
 }  // namespace
 
 Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t address,
@@ -63,6 +67,7 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     bool is_tree_intact = true;
     if (file.inode.extent_depth == 0) {
       tree.extents = file.inode.items;
+      add_required_features(context_.superblock, file.inode);
     } else {
       is_tree_intact =
           CO_TRY(co_await read_subtree(address, file.inode.items, file.inode.extent_depth, tree));
@@ -171,6 +176,7 @@ Task<Result<bool>> FileRepairer::read_subtree(uint64_t owner_address,
     }
     const auto node = CO_TRY(co_await context_.read_valid_page<ExtentNodePage>(entry.address));
     tree.node_addresses.push_back(entry.address);
+    add_required_features(context_.superblock, node);
     const bool is_intact =
         CO_TRY(co_await read_subtree(owner_address, node.items, depth - 1, tree));
     if (!is_intact || node.depth != depth - 1 || node.items.front().file_block < entry.file_block) {
@@ -323,6 +329,7 @@ Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
       const auto items = rest.first(count_fitting_entries(rest, ExtentNodePage::kCapacityBytes));
       const uint64_t address = CO_TRY(space_.allocate_unit(ChunkKind::kPages));
       const ExtentNodePage node{{file.address, inode.extent_depth}, {items.begin(), items.end()}};
+      add_required_features(context_.superblock, node);
       context_.write_image(address, node.encode());
       inode.items.push_back({items.front().file_block, address});
       ++inode.block_count;
@@ -330,6 +337,7 @@ Task<Status> FileRepairer::rewrite_file(DamagedFile& file) {
       rest = rest.subspan(items.size());
     }
   }
+  add_required_features(context_.superblock, inode);
   context_.write_image(file.address, inode.encode());
   co_return Status();
 }

@@ -25,21 +25,16 @@ TEST_F(FailedAllocationTest, ZeroRangeWithoutSpaceKeepsContentAndSize) {
   EXPECT_TRUE(read(1, file) == content);
 }
 
-// Each call divides an extent, until the inode needs an extent node.
-TEST_F(FailedAllocationTest, ZeroRangeWithoutAnExtentNodeKeepsContent) {
+// Each call divides an extent, and the inode could not hold a header for each part.
+TEST_F(FailedAllocationTest, ZeroRangeNeedsNoExtentNode) {
   constexpr uint64_t kBlockCount = 4 * (InodePage::kCapacityBytes / Extent::kHeaderBytes);
   std::string content(kBlockCount * kBlockBytes, 'x');
   const InodeId file = create_file(0, root, "file", content);
   ASSERT_EQ(try_allocate(create_file(0, root, "filler"), 0, 0, kGibibyte), ENOSPC);
-  int error = 0;
-  for (uint64_t offset = kBlockBytes; error == 0 && offset < content.size();
-       offset += 2 * kBlockBytes) {
-    error = try_allocate(file, FALLOC_FL_ZERO_RANGE, offset, kBlockBytes);
-    if (error == 0) {
-      content.replace(offset, kBlockBytes, kBlockBytes, '\0');
-    }
+  for (uint64_t offset = kBlockBytes; offset < content.size(); offset += 2 * kBlockBytes) {
+    ASSERT_EQ(try_allocate(file, FALLOC_FL_ZERO_RANGE, offset, kBlockBytes), 0);
+    content.replace(offset, kBlockBytes, kBlockBytes, '\0');
   }
-  EXPECT_EQ(error, ENOSPC);
   EXPECT_TRUE(read(1, file) == content);
 }
 

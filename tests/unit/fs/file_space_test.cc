@@ -1,7 +1,6 @@
 #include <linux/falloc.h>
 
 #include "format/inode_pages.h"
-#include "known_bugs/known_bug.h"
 #include "recovery_fixture.h"
 #include "simulation/checker/file_content.h"
 
@@ -137,12 +136,23 @@ TEST_F(FileSpaceTest, ScatteredWritesIntoPreallocatedBlocksSucceedOnAFullVolume)
   const InodeId file = create_file(0, root, "file");
   ASSERT_TRUE(allocate(0, file, 0, 0, kFileBytes));
   ASSERT_EQ(get_error(allocate(0, create_file(0, root, "filler"), 0, 0, kGibibyte)), ENOSPC);
-  int error = 0;
-  for (uint64_t offset = 0; offset < kFileBytes && error == 0; offset += 2 * kBlockBytes) {
-    error = get_error(write(0, file, offset, "data"));
+  const InodeId rest = create_file(0, root, "rest");
+  while (write(0, rest, std::nullopt, std::string(kBlockBytes, 'r'))) {
   }
-  ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
-  EXPECT_KNOWN_BUG(731, error == 0);
+  EXPECT_EQ(read_required_features(), kFeatureUnwrittenExtents);
+  const uint64_t split_count = get_counter("fs.extent_node_splits");
+  std::string content(kFileBytes, '\0');
+  for (uint64_t offset = 0; offset < kFileBytes; offset += 2 * kBlockBytes) {
+    const std::string data = std::to_string(offset);
+    ASSERT_TRUE(write(0, file, offset, data)) << "offset " << offset;
+    content.replace(offset, data.size(), data);
+  }
+  restart_after_power_loss();
+  EXPECT_EQ(read_required_features(), kFeatureUnwrittenExtents | kFeaturePackedExtents);
+  ASSERT_TRUE(lookup(1, root, "file"));
+  EXPECT_TRUE(read(1, file, 0, kFileBytes) == content);
+  EXPECT_EQ(seek(1, file, kFileBytes / 2, SeekTarget::kHole).value(), kFileBytes / 2 + kBlockBytes);
+  EXPECT_EQ(get_counter("fs.extent_node_splits"), split_count);
 }
 
 TEST_F(FileSpaceTest, TruncationAndPunchingFreePreallocatedBlocks) {

@@ -1,7 +1,6 @@
 // The cost of ENOSPC, in simulated time.
 
 #include "file_system_fixture.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -89,13 +88,11 @@ TEST_F(RootReserveTest, ExtentNodesOfUsersLeaveSpaceForRoot) {
   ASSERT_GT(files.size(), 500);
   for (const InodeId file : files) {
     for (uint64_t offset = 0; offset < kFileBytes; offset += 2 * kBlockBytes) {
-      ASSERT_THAT(get_error(write(0, file, offset, "data")), testing::AnyOf(0, ENOSPC));
+      ASSERT_TRUE(write(0, file, offset, "data"));
     }
   }
   caller.uid = 0;
-  const int error = get_error(write(0, root_file, 0, std::string(16 * kBlockBytes, 'r')));
-  ASSERT_THAT(error, testing::AnyOf(0, ENOSPC));
-  EXPECT_KNOWN_BUG(855, error == 0);
+  EXPECT_TRUE(write(0, root_file, 0, std::string(16 * kBlockBytes, 'r')));
 }
 
 class FullOrphanTableTest : public FileSystemTest {
