@@ -35,7 +35,7 @@ class ImageFile final : public OfflineImage {
     }
   }
 
-  Status initialize(ImageAccess access, bool restores_stamp) {
+  Status initialize(ImageAccess access, const LogRecoveryOptions& options) {
     const std::optional<OwnerRecord> owner = TRY(read_owner_record(*image_));
     if (!is_read_only(access)) {
       ownership_ = TRY(VolumeOwnership::acquire(*image_));
@@ -45,27 +45,42 @@ class ImageFile final : public OfflineImage {
       spdlog::warn("{} has not been released on {}; results are invalid if it is in use there",
                    image_->get_path().string(), owner->describe_owner());
     }
+    std::optional<LogArea> area = TRY(read_log_area(*image_));
+    const bool is_superblock_lost = !area && options.find_log_area;
+    if (is_superblock_lost) {
+      area = options.find_log_area(*this);
+    }
+    log_location_ = TRY(LogLocation::find(*image_, area));
     if (access == ImageAccess::kSalvage && ownership_ && TRY(is_salvaged_without_loss(*image_))) {
       log_damage_ = "an interrupted repair has applied every write of the corrupt intent log";
       return {};
     }
-    if (restores_stamp && TRY(load_log_of_lost_stamp())) {
+    if (options.restores_stamp && TRY(load_log_of_lost_stamp())) {
       return {};
     }
-    Status status = (owner ? check_log_present(*image_) : Status()).and_then([this] {
+    Status status = (owner ? check_log_present(*log_location_) : Status()).and_then([this] {
       return load_intact_log();
     });
-    if (status || access != ImageAccess::kSalvage || !ownership_ ||
-        (status.error().code != ENOENT && status.error().code != EUCLEAN)) {
+    if (status) {
+      return is_superblock_lost && area ? detect_erased_log(*area) : status;
+    }
+    const int code = status.error().code;
+    if (access != ImageAccess::kSalvage || (!ownership_ && !log_location_->is_log_area())) {
       return status;
     }
-    return load_damaged_log();
+    if (code == EXDEV && log_location_->is_log_area()) {  // Unlike a file, it cannot be moved away.
+      give_up_log("belongs to another state of the volume");
+      return {};
+    }
+    return code == ENOENT || code == EUCLEAN ? load_damaged_log() : status;
   }
 
   const std::string& get_log_damage() const override { return log_damage_; }
   bool has_lost_writes() const override { return has_lost_writes_; }
 
   uint64_t get_size() const override { return round_down(image_->get_size(), kSectorBytes); }
+
+  bool is_raw_device() const override { return image_->get_kind() == FileKind::kRawDevice; }
 
   void start_read_threads() override {
     CHECK(!ownership_);
@@ -133,7 +148,7 @@ class ImageFile final : public OfflineImage {
   }
 
   Status load_intact_log() {
-    log_ = TRY(open_initialized_log(*image_, FileAccess::kReadOnly));
+    log_ = TRY(open_initialized_log(*log_location_, FileAccess::kReadOnly));
     if (log_) {
       log_reader_ = TRY(LogReader::open(*log_, *image_));
     }
@@ -142,11 +157,10 @@ class ImageFile final : public OfflineImage {
 
   // Returns false if the image has its stamp, or no log.
   Result<bool> load_log_of_lost_stamp() {
-    const std::filesystem::path log_path = get_log_path(image_->get_path());
-    if (!exists(log_path)) {
+    log_ = TRY(log_location_->open_log(FileAccess::kReadOnly));
+    if (!log_) {
       return false;
     }
-    log_ = TRY(open_file(log_path, FileAccess::kReadOnly));
     log_reader_ = TRY(LogReader::open(*log_, *image_, /*restores_stamp=*/true));
     if (!log_reader_ || !log_reader_->get_restored_stamp()) {
       log_reader_.reset();
@@ -158,23 +172,38 @@ class ImageFile final : public OfflineImage {
     return true;
   }
 
+  void give_up_log(std::string_view damage) {
+    log_reader_.reset();
+    logged_sectors_.clear();
+    has_lost_writes_ = true;
+    log_damage_ =
+        fmt::format("the intent log {} {}; its writes are lost", log_location_->get_name(), damage);
+  }
+
+  // Damage to the start of a device can erase the stamp together with the log that it requires.
+  Status detect_erased_log(const LogArea& area) {
+    if (!log_ && area.get_bytes() != 0 && is_stamp_lost(TRY(read_image_stamp(*image_))) &&
+        !TRY(has_valid_log_header(*image_, area))) {
+      give_up_log("may have been erased together with the superblock");
+    }
+    return {};
+  }
+
   Status load_damaged_log() {
-    const std::filesystem::path log_path = get_log_path(image_->get_path());
-    auto log = open_file(log_path, FileAccess::kReadOnly);
-    if (!log && log.error().code == ENOENT) {
-      has_lost_writes_ = true;
-      log_damage_ =
-          fmt::format("the intent log {} is missing; its writes are lost", log_path.string());
+    log_ = TRY(log_location_->open_log(FileAccess::kReadOnly));
+    if (!log_) {
+      give_up_log("is missing");
       return {};
     }
-    log_ = TRY(std::move(log));
     log_reader_ = TRY(LogReader::open_damaged(*log_, *image_));
     has_lost_writes_ = !log_reader_ || log_reader_->has_lost_groups();
     TRY(index_log());
+    const std::string kept_path = log_location_->choose_damaged_log_path();
     log_damage_ = fmt::format(
-        "the intent log {} is corrupt, and is kept as {}; its intact groups hold {} sectors, and "
-        "the writes of any others are lost",
-        log_path.string(), choose_damaged_log_path(*image_).string(), logged_sectors_.size());
+        "the intent log {} is corrupt{}; its intact groups hold {} sectors, and the writes of any "
+        "others are lost",
+        log_location_->get_name(), kept_path.empty() ? "" : ", and is kept as " + kept_path,
+        logged_sectors_.size());
     return {};
   }
 
@@ -203,12 +232,12 @@ class ImageFile final : public OfflineImage {
     if (log_reader_ && log_reader_->get_restored_stamp()) {
       TRY(write_image_stamp(*image_, *log_reader_->get_restored_stamp(), Durability::kDurable));
     } else if (!log_damage_.empty()) {
-      TRY(salvage_image(*image_, log_reader_));
+      TRY(salvage_image(*log_location_, log_reader_));
     }
     logged_sectors_.clear();
     log_reader_.reset();
     log_.reset();
-    return recover_image(*image_);
+    return recover_image(*log_location_);
   }
 
   // An image without an owner is about to become a volume.
@@ -236,6 +265,7 @@ class ImageFile final : public OfflineImage {
   std::optional<Status> preparation_status_;  // nullopt until the first change.
   std::string log_damage_;
   bool has_lost_writes_ = false;
+  std::unique_ptr<LogLocation> log_location_;
   std::unique_ptr<File> log_;
   std::optional<LogReader> log_reader_;
   // By image offset. They differ from the log's file where the reader has corrected a byte.
@@ -246,10 +276,11 @@ class ImageFile final : public OfflineImage {
 }  // namespace
 
 Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::path& path,
-                                                      ImageAccess access, bool restores_stamp) {
+                                                      ImageAccess access,
+                                                      const LogRecoveryOptions& options) {
   auto device = std::make_unique<ImageFile>(
       TRY(open_file(path, is_read_only(access) ? FileAccess::kReadOnly : FileAccess::kReadWrite)));
-  TRY(device->initialize(access, restores_stamp));
+  TRY(device->initialize(access, options));
   return device;
 }
 

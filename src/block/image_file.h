@@ -7,6 +7,7 @@
 
 #include "block/block_device.h"
 #include "block/storage/host_fence.h"
+#include "format/log_area.h"
 
 namespace tandemfs {
 
@@ -27,6 +28,13 @@ class OfflineImage : public BlockDevice {
   // Lets the reads of concurrent tasks overlap at the disk. They then suspend, and complete in the
   // order of their calls. Requires ImageAccess::kReadOnly.
   virtual void start_read_threads() = 0;
+  virtual bool is_raw_device() const = 0;
+};
+
+struct LogRecoveryOptions {
+  bool restores_stamp = false;  // See LogReader::open.
+  // Called if the superblock is invalid, with a device that lacks the log's writes.
+  std::function<std::optional<LogArea>(BlockDevice&)> find_log_area;
 };
 
 // The device's calls block and never suspend. It includes the writes that a block server which
@@ -36,10 +44,9 @@ class OfflineImage : public BlockDevice {
 // kExclusive owns the volume until the device is destroyed, and so also fails with EBUSY if another
 // host owns it. The first write, flush or discard applies the log. A device that is destroyed
 // before one leaves every byte of both files as it was. Writes skip the reserved area.
-// See LogReader::open for `restores_stamp`.
 Result<std::unique_ptr<OfflineImage>> open_image_file(const std::filesystem::path& path,
                                                       ImageAccess access,
-                                                      bool restores_stamp = false);
+                                                      const LogRecoveryOptions& options = {});
 
 // Makes this host the owner of the volume, as if its own block server had been killed. Returns once
 // the previous owner can no longer write or acknowledge anything. Fails with EBUSY unless that host

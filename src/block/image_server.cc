@@ -24,8 +24,6 @@ constexpr size_t kWorkerCount = 32;
 // The disk's queue depth for streamed writes, which a commit of the log may find ahead of it.
 constexpr size_t kStreamWorkerCount = 4;
 
-// A restart reads the log before it serves, which must take well under 1 s.
-constexpr uint64_t kMaxDefaultLogBytes = 512 * kMebibyte;
 constexpr std::chrono::milliseconds kOwnershipCheckInterval(100);
 
 // One event loop with the connections that were assigned to it.
@@ -113,6 +111,7 @@ class ThreadedImageServer final : public ImageServer {
       return make_error(EINVAL, options.image_path.string() + " is smaller than one sector");
     }
     TRY(bind_acceptor(options.endpoint));
+    accepts_standby_ = options.accepts_standby;
     // Accepted sockets inherit the option. The time until a loop reads a request is then a part of
     // flush_latency, and no addition to it.
     const int has_timestamps = options.flush_latency > Duration::zero() ? 1 : 0;
@@ -177,10 +176,13 @@ class ThreadedImageServer final : public ImageServer {
     }
     stop_threads();
     TRY(check_can_serve());
-    TRY(store_->close());  // After a failure the log stays, since it may hold the only copy.
+    // A standby fences an owner that is silent for 1 s, and a checkpoint can take longer.
+    const bool keeps_log = accepts_standby_ && log_ && log_location_->is_log_area();
+    // After a failure the log stays, since it may hold the only copy.
+    TRY(keeps_log ? store_->close_keeping_log() : store_->close());
     store_.reset();
-    if (log_) {
-      TRY(remove_file(log_->get_path()));
+    if (log_ && !keeps_log) {
+      TRY(log_location_->remove_log());
     }
     if (ownership_) {
       // The increment tells the final state from a copy that was made while the server ran.
@@ -212,23 +214,36 @@ class ThreadedImageServer final : public ImageServer {
     return {.cache_bytes = options.cache_bytes != 0 ? options.cache_bytes : kDefaultCacheBytes,
             // Replies are held for flush_latency anyway, so a part of it goes to larger groups.
             .min_commit_interval = options.flush_latency / 3,
-            .is_read_only = !ownership_};
+            .is_read_only = !ownership_,
+            .log_area = log_area_.value_or(LogArea())};
+  }
+
+  DurabilityMode select_default_mode() const {
+    if (image_->get_kind() == FileKind::kRawDevice && !log_location_->is_log_area()) {
+      spdlog::warn("using group_sync, which is slower: {}",
+                   make_missing_log_area_error(image_->get_path()).value().message);
+      return DurabilityMode::kGroupSync;
+    }
+    return image_->get_kind() == FileKind::kMemoryFile ? DurabilityMode::kGroupSync
+                                                       : DurabilityMode::kIntentLog;
   }
 
   Status open_store(const BlockServerOptions& options) {
-    const DurabilityMode mode = options.durability_mode.value_or(
-        image_->get_kind() == FileKind::kDiskFile ? DurabilityMode::kIntentLog
-                                                  : DurabilityMode::kGroupSync);
-    TRY(check_log_present(*image_));
-    TRY(open_initialized_log(*image_, FileAccess::kReadOnly));  // No takeover cures its errors.
+    log_area_ = TRY(read_log_area(*image_));
+    log_location_ = TRY(LogLocation::find(*image_, log_area_));
+    const DurabilityMode mode =
+        options.durability_mode ? *options.durability_mode : select_default_mode();
+    TRY(check_log_present(*log_location_));
+    // No takeover cures its errors.
+    TRY(open_initialized_log(*log_location_, FileAccess::kReadOnly));
     boot_id_path_ = options.boot_id_path;
     TRY(check_boot_id_file(boot_id_path_, *image_, *ownership_));
     if (mode == DurabilityMode::kIntentLog) {
-      const uint64_t default_bytes = std::min(image_->get_size() / 32, kMaxDefaultLogBytes);
+      const uint64_t default_bytes = get_default_log_bytes(image_->get_size());
       log_ = TRY(open_or_create_log_file(
-          *image_, options.log_bytes != 0 ? options.log_bytes : default_bytes));
+          *log_location_, options.log_bytes != 0 ? options.log_bytes : default_bytes));
     } else {
-      TRY(recover_image(*image_));
+      TRY(recover_image(*log_location_));
     }
     write_hold_ = std::make_unique<WriteHold>(ownership_->get_lease());
     image_->set_write_gate(write_hold_.get());
@@ -304,6 +319,9 @@ class ThreadedImageServer final : public ImageServer {
   std::atomic<bool> is_image_used_ = false;  // Whether a node may have written in this boot.
   std::atomic<bool> has_progress_failed_ = false;
   std::unique_ptr<FenceStore> fence_store_;
+  bool accepts_standby_ = false;
+  std::optional<LogArea> log_area_;
+  std::unique_ptr<LogLocation> log_location_;
   std::unique_ptr<File> log_;
   std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.
   std::unique_ptr<ImageStore> store_;

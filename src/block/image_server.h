@@ -19,10 +19,10 @@ struct BlockServerOptions {
   uint32_t thread_count = 0;    // Event loops; 0 selects a number from the count of CPUs.
   Duration polling_duration{};  // See EventLoop::set_polling_duration.
   std::optional<DurabilityMode> durability_mode;  // The default depends on the image's kind.
-  uint64_t log_bytes = 0;              // 0 selects 1/32 of the image, from 16 MiB to 512 MiB.
-  uint64_t cache_bytes = 0;            // 0 selects 1 GiB.
-  std::filesystem::path boot_id_path;  // See storage/boot_id_file.h.
-  bool accepts_standby = false;        // See OwnerRecord::accepts_standby.
+  uint64_t log_bytes = 0;                         // Of IMAGE.log. 0 selects get_default_log_bytes.
+  uint64_t cache_bytes = 0;                       // 0 selects 1 GiB.
+  std::filesystem::path boot_id_path;             // See storage/boot_id_file.h.
+  bool accepts_standby = false;                   // See OwnerRecord::accepts_standby.
   // A copy of the running volume that is older than this is refused after a crash.
   Duration progress_interval = std::chrono::milliseconds(500);
   // Called once, when the server accepts connections.
@@ -46,7 +46,7 @@ class ImageServer {
   virtual Status check_can_serve() const = 0;
 
   // Completes the admitted writes, closes all connections, makes the image durable, removes the
-  // intent log and releases the volume. Call it once.
+  // intent log unless a standby can read it, and releases the volume. Call it once.
   virtual Status stop() = 0;
 };
 

@@ -6,6 +6,7 @@
 #include "cli/image.h"
 #include "cli/units.h"
 #include "fsck/repair/repair.h"
+#include "fsck/repair/superblock_repair.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -46,12 +47,19 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
   const std::string& path = arguments.image_path;
   const ImageAccess repair_access =
       arguments.should_salvage_log ? ImageAccess::kSalvage : ImageAccess::kExclusive;
-  const auto device =
-      TRY(open_image_file(path, arguments.should_repair ? repair_access : ImageAccess::kReadOnly,
-                          arguments.should_restore_stamp));
+  EventLoop loop(generate_cluster_key());
+  LogRecoveryOptions log_options{.restores_stamp = arguments.should_restore_stamp};
+  if (arguments.should_repair) {
+    log_options.find_log_area = [&](BlockDevice& device) {
+      const Result<LoadedSuperblock> loaded = loop.run(load_superblock(device, arguments.options));
+      return loaded ? std::optional(loaded->superblock.get_log_area()) : std::nullopt;
+    };
+  }
+  const auto device = TRY(open_image_file(
+      path, arguments.should_repair ? repair_access : ImageAccess::kReadOnly, log_options));
+  arguments.options.reserves_log_area = device->is_raw_device();
   arguments.options.device_damage = device->get_log_damage();
   arguments.options.has_lost_writes = device->has_lost_writes();
-  EventLoop loop(generate_cluster_key());
   const auto run_check = [&] {
     const ProgressCallback& on_progress = arguments.options.on_progress;
     return add_image_context(
@@ -91,6 +99,10 @@ int run_fsck(const Arguments& arguments) {
   if (!result) {
     report_status(tl::unexpected(result.error()));
     return kOperationalErrorExitCode;
+  }
+  if (result->new_log_area_bytes != 0) {
+    fmt::print("reserved {} of the journals for the block server's intent log\n",
+               format_size(result->new_log_area_bytes));
   }
   const FsckReport& report = result->check;
   for (const std::string& error : report.errors) {

@@ -32,7 +32,7 @@ Task<Status> require_blank_device(BlockDevice& device) {
                                            is_volume ? "a tandemfs volume" : "other data"));
 }
 
-Result<Superblock> format_existing_image(const MkfsOptions& options) {
+Result<Superblock> format_existing_image(MkfsOptions options) {
   EventLoop loop(generate_cluster_key());
   const auto device = TRY(open_image_file(options.image_path, ImageAccess::kSalvage));
   if (!options.should_overwrite) {
@@ -43,6 +43,7 @@ Result<Superblock> format_existing_image(const MkfsOptions& options) {
                                           "image first",
                                           options.image_path, format_size(device->get_size())));
   }
+  options.format.has_log_area = device->is_raw_device();
   return add_image_context(options.image_path, loop.run(format_volume(*device, options.format)));
 }
 

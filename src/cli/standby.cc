@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 
 #include "base/file_descriptor.h"
+#include "block/storage/log_location.h"
 #include "block/storage/persistent_reservation.h"
 #include "block/storage/volume_ownership.h"
 #include "cli/daemon.h"
@@ -115,10 +116,13 @@ Status require_shareable_volume(const Settings& settings, const std::filesystem:
                                           "device that both hosts see, but {} is a file",
                                           image_path.string()));
   }
-  if (settings.durability_mode == DurabilityMode::kIntentLog) {
-    return make_error(EINVAL,
-                      "block_server has two addresses, so durability_mode must be group_sync: the "
-                      "other host cannot read an intent log");
+  if (settings.durability_mode != DurabilityMode::kIntentLog) {
+    return {};
+  }
+  // A standby would otherwise fail only after its fence.
+  const auto area = TRY(read_log_area(*TRY(open_file(image_path, FileAccess::kReadOnly))));
+  if (area && area->get_bytes() == 0) {
+    return make_missing_log_area_error(image_path);
   }
   return {};
 }

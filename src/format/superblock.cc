@@ -44,9 +44,16 @@ Status validate_geometry(const Superblock& superblock) {
                      kMaxJournalBytes, kBlockBytes));
   TRY(validate_field("slots_offset", superblock.slots_offset, 2 * kBlockBytes, kMaxVolumeBytes,
                      kBlockBytes));
-  TRY(validate_field("region_table_offset", superblock.region_table_offset,
-                     superblock.get_journal_header_address(superblock.slot_count), kMaxVolumeBytes,
-                     kBlockBytes));
+  TRY(validate_field(
+      "region_table_offset", superblock.region_table_offset,
+      superblock.slots_offset + superblock.slot_count * superblock.get_min_slot_bytes(),
+      kMaxVolumeBytes, kBlockBytes));
+  if (superblock.has_log_area()) {
+    TRY(validate_field("the size of the log area",
+                       superblock.region_table_offset - superblock.slots_offset -
+                           superblock.slot_count * superblock.get_min_slot_bytes(),
+                       kMinLogAreaBytes, kMaxVolumeBytes, superblock.slot_count * kBlockBytes));
+  }
   TRY(validate_field("region_table_capacity", superblock.region_table_capacity, 1,
                      kMaxVolumeBytes / kSectorBytes));
   TRY(validate_field("chunks_offset", superblock.chunks_offset,
@@ -103,6 +110,16 @@ Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes) {
                                   device_bytes, superblock->get_volume_bytes()));
   }
   return *superblock;
+}
+
+std::optional<LogArea> decode_log_area(ByteSpan sector, uint64_t device_bytes) {
+  const Superblock superblock = *ByteReader(sector).read_struct<Superblock>();
+  if (superblock.magic != kSuperblockMagic ||
+      superblock.checksum != compute_superblock_checksum(sector) ||
+      !validate_geometry(superblock) || superblock.region_table_offset > device_bytes) {
+    return std::nullopt;
+  }
+  return superblock.get_log_area();
 }
 
 }  // namespace tandemfs

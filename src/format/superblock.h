@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "format/log_area.h"
 
 namespace tandemfs {
 
@@ -37,7 +38,9 @@ inline constexpr uint64_t kFeatureUncountedSubdirectories = 8;
 inline constexpr uint64_t kFeatureTruncationEntries = 16;
 // An inode or an extent node may be packed. See format/extent.h.
 inline constexpr uint64_t kFeaturePackedExtents = 32;
-inline constexpr uint64_t kKnownFeatures = kFeaturePackedExtents | kFeatureTruncationEntries |
+// The slots fill the space up to the region table, and each ends with a part of the LogArea.
+inline constexpr uint64_t kFeatureLogArea = 0x100;
+inline constexpr uint64_t kKnownFeatures = kFeatureLogArea | kFeaturePackedExtents | kFeatureTruncationEntries |
                                            kFeatureUncountedSubdirectories | kFeatureGrown |
                                            kFeatureXattrs | kFeatureUnwrittenExtents;
 // Set while the volume is inconsistent because of a repair in progress.
@@ -63,8 +66,27 @@ struct Superblock {
   uint64_t root_inode_address = 0;
   uint64_t root_inode_generation = 0;
 
-  // A slot is: journal header, reservation page, free-queue page, orphan table, journal ring.
-  uint64_t get_slot_bytes() const { return 3 * kBlockBytes + orphan_table_bytes + journal_bytes; }
+  // A slot is: journal header, reservation page, free-queue page, orphan table, journal ring, and
+  // possibly a part of the log area.
+  bool has_log_area() const { return (required_features & kFeatureLogArea) != 0; }
+  uint64_t get_min_slot_bytes() const {
+    return 3 * kBlockBytes + orphan_table_bytes + journal_bytes;
+  }
+  uint64_t get_slot_bytes() const {
+    return has_log_area() ? (region_table_offset - slots_offset) / slot_count
+                          : get_min_slot_bytes();
+  }
+  LogArea get_log_area() const {
+    return has_log_area()
+               ? LogArea{slots_offset + get_min_slot_bytes(),
+                         get_slot_bytes() - get_min_slot_bytes(), get_slot_bytes(), slot_count}
+               : LogArea();
+  }
+  // The part of each slot that a log area of the default size needs.
+  uint64_t get_default_log_part_bytes(uint64_t device_bytes) const {
+    return round_up(divide_rounding_up(get_default_log_bytes(device_bytes), uint64_t{slot_count}),
+                    kBlockBytes);
+  }
   uint64_t get_journal_header_address(uint32_t slot) const {
     return slots_offset + slot * get_slot_bytes();
   }
@@ -117,6 +139,10 @@ Bytes encode_superblock(const Superblock& superblock);
 // Fails with a message that distinguishes a foreign image, a newer format, a corrupt superblock
 // and a device that is smaller than the volume. The code is EINPROGRESS for a pending repair.
 Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes);
+
+// Also accepts a pending repair and a newer format, so that their log is not overlooked. Returns
+// nullopt unless `sector` is a superblock whose slots fit in `device_bytes`.
+std::optional<LogArea> decode_log_area(ByteSpan sector, uint64_t device_bytes);
 
 // How many of a volume's `chunk_count` chunks belong to `region`; 0 beyond the volume.
 constexpr uint64_t count_region_chunks(uint64_t chunk_count, uint64_t region) {

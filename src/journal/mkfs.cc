@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "block/storage/log_format.h"
 #include "format/directory_page.h"
 #include "format/inode_pages.h"
 #include "format/journal_format.h"
@@ -65,6 +66,11 @@ Result<Superblock> plan_volume(const FormatOptions& options, uint64_t device_byt
   superblock.name_hash_key = std::bit_cast<decltype(superblock.name_hash_key)>(
       std::array{generate_random(), generate_random()});
   superblock.region_table_offset = superblock.get_journal_header_address(options.slot_count);
+  if (options.has_log_area && device_bytes >= kDeviceBytesPerJournalByte * kMinLogAreaBytes) {
+    superblock.region_table_offset +=
+        options.slot_count * superblock.get_default_log_part_bytes(device_bytes);
+    superblock.required_features |= kFeatureLogArea;
+  }
   superblock.chunks_offset =
       round_up(superblock.get_region_address(superblock.region_table_capacity), kChunkAlignment);
   const uint64_t required_bytes = superblock.get_chunk_address(kMinChunkCount);
@@ -93,6 +99,10 @@ class EmptyVolumeBuilder {
       add_region(region);
     }
     add_root_directory(options);
+    if (superblock.has_log_area()) {
+      writes_.push_back({superblock.get_log_area().first_address, kBlockBytes,
+                         share_bytes(encode_empty_log_header())});
+    }
   }
 
   std::vector<DiskWrite> take_writes() { return std::move(writes_); }

@@ -16,6 +16,7 @@ struct FormatOptions {
   uint64_t chunk_bytes = 0;
   uint32_t root_uid = 0;
   uint32_t root_gid = 0;
+  bool has_log_area = false;  // For a raw device. Ignored if the area would take over an eighth.
 };
 
 // Durably creates an empty volume, whatever the device held. Fails with EINVAL, and writes nothing,

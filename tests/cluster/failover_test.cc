@@ -21,10 +21,11 @@ class FailoverTest : public ClusterTest, public testing::WithParamInterface<int>
     if (try_open("/dev/loop-control", O_RDWR) != 0) {
       GTEST_SKIP() << "loop devices are unavailable";
     }
-    run_checked_command(make_tandemfs_command({"mkfs", lun_path, "--size", "256M"}));
+    run_checked_command({"truncate", "--size", "256M", lun_path});
     for (Path& device : devices) {
       device = attach_loop_device(lun_path, GetParam(), device_descriptors);
     }
+    run_checked_command(make_tandemfs_command({"mkfs", devices[0]}));
     select_host(0);
     start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "256M"});
   }

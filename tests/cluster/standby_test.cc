@@ -59,10 +59,11 @@ class StandbyTest : public FaultFixture {
     if (IsSkipped() || try_open("/dev/loop-control", O_RDWR) != 0) {
       GTEST_SKIP() << "loop devices are unavailable";
     }
-    run_checked_command(make_tandemfs_command({"mkfs", lun_path, "--size", "256M"}));
+    run_checked_command({"truncate", "--size", "256M", lun_path});
     for (Path& device : devices) {
       device = attach_loop_device(lun_path, kSectorBytes, device_descriptors);
     }
+    run_checked_command(make_tandemfs_command({"mkfs", devices[0]}));
     std::filesystem::create_symlink(devices[0], get_image_path());
     write_range(open_file(fence_path, O_WRONLY | O_CREAT, 0755), 0, kFenceScript);
     start_cluster({.node_count = 2, .lock_server_count = 3, .volume_size = "256M"});
@@ -205,11 +206,14 @@ TEST_F(StandbyTest, OwnerOfAnotherProtocolVersionIsFencedOnlyAfterItHasDied) {
 }
 
 TEST_F(StandbyTest, RefusesToStartWithoutAFenceOrASharedDevice) {
+  const Path file_path = get_directory() / "without-log-area";
+  run_checked_command(make_tandemfs_command({"mkfs", file_path, "--size", "256M"}));
   for (const auto& [device, option, message] : std::vector<std::array<std::string, 3>>{
            {devices[1], "--standby-fence-command=", "set standby_fence_command"},
            {devices[1], "--standby-fence-command=/missing", "is not an executable file"},
            {devices[1], "--block-server=" + addresses[1], "the addresses of both hosts"},
-           {devices[1], "--durability-mode=intent_log", "must be group_sync"},
+           {attach_loop_device(file_path, kSectorBytes, device_descriptors),
+            "--durability-mode=intent_log", "has no area for an intent log"},
            {lun_path, "--lease=2s", "needs a block device"}}) {
     CommandLine options = {option};
     if (option.ends_with('=')) {

@@ -92,7 +92,7 @@ void add_driver_options(CLI::App& command, DriverOptions& options) {
       .add_option("--initial-image", options.initial_image,
                   "A cleanly stopped volume to copy, instead of mkfs")
       ->check(CLI::ExistingFile);
-  command.add_option("--size", options.volume_size, "Passed to mkfs");
+  command.add_option("--size", options.volume_size, "Of the image");
   command.add_option("--journal-size", options.journal_size, "Passed to mkfs");
   command.add_option("--prefill", options.prefill_count, "Other entries in the delivery directory");
   command.add_flag("--delivery-load", options.has_delivery_load,

@@ -164,7 +164,7 @@ Result<bool> Checkpointer::keep_blocks_in_log(std::span<const uint64_t> block_of
 
 void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
   std::vector<std::future<void>> helpers;
-  while (sweep.taken_count < sweep.offsets.size()) {
+  while (sweep.taken_count < sweep.offsets.size() && !is_abandoned_) {
     // The blocks have left the queue, so a stop must complete the sweep.
     const auto slice = sweep.take_slice(worker_index * kMaxSliceBlockCount, is_stopping_);
     if (slice.empty()) {
@@ -197,6 +197,9 @@ Status Checkpointer::run_checkpoint() {
   inject_delay();
   Sweep sweep{cache_.take_queued_offsets(), SweepPacer(cache_, log_)};
   run_sweep_worker(sweep, 0);
+  if (is_abandoned_) {
+    return {};
+  }
   TRY(sweep.stamp_status);
   const Status& write_status = sweep.write_status;
   // One unwritable block fails the whole write into which it was merged.

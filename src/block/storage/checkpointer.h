@@ -27,6 +27,10 @@ class Checkpointer {
   Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer);
   ~Checkpointer() { is_stopping_ = true; }
 
+  // Ends the running sweep without moving the log's tail. The cache can then no longer be written
+  // back whole, so the log must be kept.
+  void abandon_sweep() { is_abandoned_ = true; }
+
   // The result of the latest checkpoint.
   Status get_status() const;
 
@@ -50,6 +54,7 @@ class Checkpointer {
   mutable std::mutex status_mutex_;
   Status status_;  // Guarded by status_mutex_.
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_abandoned_ = false;
   // Its threads outlast a sweep, because a new thread's buffer and io_uring take milliseconds.
   boost::asio::thread_pool helper_pool_;
   std::jthread thread_;

@@ -21,7 +21,7 @@ struct FileId {
   bool operator==(const FileId&) const = default;
 };
 
-enum class FileKind : uint8_t { kDiskFile, kMemoryFile, kRawDevice };
+enum class FileKind : uint8_t { kDiskFile, kMemoryFile, kRawDevice, kLogArea };
 
 struct alignas(kBlockBytes) AlignedBlock : std::array<uint8_t, kBlockBytes> {};
 

@@ -41,19 +41,23 @@ Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log,
   TRY(image.sync());  // Nothing that this process serves may be undone by a power loss.
   std::unique_ptr<BlockCache> cache = TRY(BlockCache::create(image, options.cache_bytes));
   std::unique_ptr<LogWriter> writer;
+  const bool has_shared_log = log != nullptr && log->get_kind() == FileKind::kLogArea;
   if (log != nullptr) {
     // Where replies are held, only the slowest commits show in them.
-    const bool pads_first_lap = options.min_commit_interval == Duration::zero();
+    const bool pads_first_lap = options.min_commit_interval == Duration::zero() && !has_shared_log;
     writer = TRY(open_log(*log, image, *cache, pads_first_lap));
   }
   return std::unique_ptr<ImageStore>(
-      new ImageStore(image, std::move(cache), std::move(writer), options));
+      new ImageStore(image, std::move(cache), std::move(writer), options, has_shared_log));
 }
 
 ImageStore::ImageStore(File& image, std::unique_ptr<BlockCache> cache,
-                       std::unique_ptr<LogWriter> log, ImageStoreOptions options)
+                       std::unique_ptr<LogWriter> log, ImageStoreOptions options,
+                       bool has_shared_log)
     : image_(image),
       is_read_only_(options.is_read_only),
+      log_area_(options.log_area),
+      has_shared_log_(has_shared_log),
       cache_(std::move(cache)),
       log_(std::move(log)),
       committer_("block-commit", [this] { return commit(); }, options.min_commit_interval) {
@@ -68,11 +72,29 @@ Status ImageStore::check_no_sync_failed() const {
   return log_ ? log_->get_sync_status() : Status();
 }
 
+template <typename Visitor>
+void ImageStore::visit_reserved_ranges(uint64_t offset, uint64_t length,
+                                       const Visitor& visit) const {
+  const uint64_t end = offset + length;
+  if (offset < kReservedAreaEnd && end > kReservedAreaBegin) {
+    visit(std::max(offset, kReservedAreaBegin), std::min(end, kReservedAreaEnd));
+  }
+  log_area_.visit_overlaps(offset, end, visit);
+}
+
+void ImageStore::erase_reserved_ranges(uint64_t offset, std::span<uint8_t> data) const {
+  visit_reserved_ranges(offset, data.size(), [&](uint64_t begin, uint64_t end) {
+    std::ranges::fill(data.subspan(begin - offset, end - begin), 0);
+  });
+}
+
 Status ImageStore::check_writable(uint64_t offset, uint64_t length) const {
   if (is_read_only_) {
     return make_error(EROFS, image_.get_path().string() + " is not a tandemfs volume");
   }
-  if (offset < kReservedAreaEnd && offset + length > kReservedAreaBegin) {
+  bool is_reserved = false;
+  visit_reserved_ranges(offset, length, [&](uint64_t, uint64_t) { is_reserved = true; });
+  if (is_reserved) {
     return make_error(EPERM, "the range overlaps the block server's reserved area");
   }
   return check_no_sync_failed();
@@ -114,7 +136,14 @@ std::vector<DiskRange> ImageStore::list_data_ranges(DiskRange range) {
 
 Result<size_t> ImageStore::write_some(uint64_t offset, ByteSpan data) {
   TRY(check_writable(offset, data.size()));
+  const bool is_header = offset < kReservedAreaBegin;
+  if (is_header) {
+    ++started_header_write_count_;
+  }
   const size_t length = cache_->write_some(offset, data, log_.get());
+  if (is_header) {
+    ++ended_header_write_count_;
+  }
   if (length == 0) {
     TRY(get_checkpoint_status());
   }
@@ -123,10 +152,19 @@ Result<size_t> ImageStore::write_some(uint64_t offset, ByteSpan data) {
 }
 
 Result<bool> ImageStore::try_write_batch(const WriteBatch& batch) {
+  bool is_header = false;
   for (const WriteSegment& segment : batch.segments) {
     TRY(check_writable(segment.offset, segment.length));
+    is_header |= segment.offset < kReservedAreaBegin;
   }
-  const bool is_written = TRY(cache_->try_write_batch(batch, log_.get()));
+  if (is_header) {
+    ++started_header_write_count_;
+  }
+  Result<bool> result = cache_->try_write_batch(batch, log_.get());
+  if (is_header) {
+    ++ended_header_write_count_;
+  }
+  const bool is_written = TRY(std::move(result));
   if (!is_written) {
     TRY(get_checkpoint_status());
   }
@@ -241,15 +279,35 @@ Status ImageStore::close() {
   return log_->detach_image();
 }
 
+Status ImageStore::close_keeping_log() {
+  checkpointer_->abandon_sweep();
+  checkpointer_.reset();
+  return committer_.run_commit();
+}
+
 Status ImageStore::commit() {
   TRY(check_no_sync_failed());
   const auto start_time = std::chrono::steady_clock::now();
-  Status status =
-      log_ ? log_->commit() : cache_->write_back_all().and_then([this] { return image_.sync(); });
+  Status status = log_ ? log_->commit().and_then([this] { return write_volume_header_in_place(); })
+                       : cache_->write_back_all().and_then([this] { return image_.sync(); });
   commit_counter.add();
   commit_time_counter.add((std::chrono::steady_clock::now() - start_time) /
                           std::chrono::microseconds(1));
   return status;
+}
+
+// A write is visible before it has ended, and whoever has seen it may rely on this commit.
+Status ImageStore::write_volume_header_in_place() {
+  const uint64_t ended_count = ended_header_write_count_;
+  if (!has_shared_log_ || started_header_write_count_ == synced_header_write_count_) {
+    return {};
+  }
+  static_assert(kReservedAreaBegin == 2 * kBlockBytes);
+  inject_delay();
+  TRY(cache_->write_back(std::array<uint64_t, 2>{0, kBlockBytes}));
+  TRY(image_.sync());
+  synced_header_write_count_ = ended_count;
+  return {};
 }
 
 }  // namespace tandemfs

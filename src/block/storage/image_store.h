@@ -10,6 +10,7 @@
 #include "block/storage/checkpointer.h"
 #include "block/storage/durability_mode.h"
 #include "block/storage/group_committer.h"
+#include "format/log_area.h"
 
 namespace tandemfs {
 
@@ -17,6 +18,7 @@ struct ImageStoreOptions {
   uint64_t cache_bytes = kDefaultCacheBytes;
   Duration min_commit_interval{};
   bool is_read_only = false;
+  LogArea log_area;  // Reserved like kReservedAreaBegin, also while it holds no log.
 };
 
 // Thread-safe. After a sync has failed, every call fails. Destruction without `close` loses the
@@ -31,6 +33,9 @@ class ImageStore {
   // A commit makes durable every write that returned before it started.
   GroupCommitter& get_committer() { return committer_; }
   Status check_no_sync_failed() const;
+  // Zeroes the parts of `data`, which was read at `offset`, that belong to the block server. A copy
+  // of the export is thus complete without a log, and has no owner.
+  void erase_reserved_ranges(uint64_t offset, std::span<uint8_t> data) const;
 
   // Returns false if the caller must use `read`.
   bool read_if_cached(uint64_t offset, std::span<uint8_t> output);
@@ -56,13 +61,18 @@ class ImageStore {
   Status extend(uint64_t size);
   // Makes the image durable and complete by itself. No write may be in progress or follow.
   Status close();
+  // The same, but the image is complete only with the log. Its time does not depend on the number
+  // of dirty blocks.
+  Status close_keeping_log();
 
  private:
   ImageStore(File& image, std::unique_ptr<BlockCache> cache, std::unique_ptr<LogWriter> log,
-             ImageStoreOptions options);
+             ImageStoreOptions options, bool has_shared_log);
 
-  // Fails after a failed sync, for a read-only store, and for a range that overlaps the reserved
-  // area.
+  // Calls `visit(begin, end)` for each part of a range that belongs to the block server.
+  template <typename Visitor>
+  void visit_reserved_ranges(uint64_t offset, uint64_t length, const Visitor& visit) const;
+  // Fails after a failed sync, for a read-only store, and for a range that has such a part.
   Status check_writable(uint64_t offset, uint64_t length) const;
   Status get_checkpoint_status() const;
   void schedule_commit();
@@ -71,9 +81,19 @@ class ImageStore {
   // For a range whose content a completed sync has made durable in the image.
   Status revoke_records(uint64_t offset, uint64_t length);
   Status commit();
+  Status write_volume_header_in_place();
 
   File& image_;
   const bool is_read_only_;
+  const LogArea log_area_;
+  // A standby polls the volume's header, which precedes the reserved area, and cannot read the log
+  // meanwhile. It refuses a device whose view record is older than a lock server's mark, so a
+  // commit also makes that header durable in place.
+  const bool has_shared_log_;
+  // Of the cache's changes of that header. The replay of the log counts as one.
+  std::atomic<uint64_t> started_header_write_count_ = 1;
+  std::atomic<uint64_t> ended_header_write_count_ = 1;
+  uint64_t synced_header_write_count_ = 0;  // Only for commits.
   const std::unique_ptr<BlockCache> cache_;
   const std::unique_ptr<LogWriter> log_;
   // The blocks that may have no space: those of the replayed log, and those from allocate_range.

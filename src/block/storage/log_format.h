@@ -135,6 +135,24 @@ inline uint64_t compute_header_checksum(const LogHeader& header) {
   return compute_checksum(get_struct_bytes(header).subspan(offsetof(LogHeader, version)), 0);
 }
 
+inline bool has_valid_checksum(const LogHeader& header) {
+  return header.magic == kLogMagic && header.checksum == compute_header_checksum(header);
+}
+
+// A log area that holds no log starts with this block. Zeros would not tell it from a lost header.
+inline Bytes encode_empty_log_header() {
+  LogHeader header;
+  header.checksum = compute_header_checksum(header);
+  Bytes block;
+  append_struct(block, header);
+  block.resize(kBlockBytes);
+  return block;
+}
+
+inline bool is_empty_log_header(const LogHeader& header) {
+  return has_valid_checksum(header) && header.area_bytes == 0;
+}
+
 inline uint64_t compute_group_checksum(const LogHeader& header, ByteSpan group) {
   return compute_checksum(group.subspan(offsetof(LogGroupHeader, position)), header.log_id);
 }

@@ -129,6 +129,18 @@ class GroupReader {
 
 tl::unexpected<Error> make_mismatch_error(const File& log, const File& image,
                                           const ImageStamp& stamp) {
+  if (log.get_kind() == FileKind::kLogArea) {
+    return make_error(
+        EXDEV,
+        fmt::format("the intent log in {} belongs to an earlier or later state of that volume{} "
+                    "restore the whole volume, or run fsck --repair --salvage-log to give up the "
+                    "log's writes",
+                    image.get_path().string(),
+                    is_stamp_lost(stamp)
+                        ? ", or the volume's stamp is damaged. If no part of it has been restored, "
+                          "run fsck --repair --restore-stamp. Otherwise"
+                        : ";"));
+  }
   return make_error(
       EXDEV, fmt::format("the intent log {} belongs to another image than {}, or to an earlier or "
                          "later state of it{} restore that image, or move the log away to give up "
@@ -183,17 +195,14 @@ Status visit_batch(const WriteBatch& batch, uint64_t position, const LogReader::
   return status;
 }
 
-bool has_valid_checksum(const LogHeader& header) {
-  return header.magic == kLogMagic && header.checksum == compute_header_checksum(header);
-}
-
 }  // namespace
 
-tl::unexpected<Error> make_log_damage_error(const std::filesystem::path& log_path,
-                                            std::string_view damage) {
-  return make_error(EUCLEAN, fmt::format("the intent log {} {}; restore that file, or run fsck "
+tl::unexpected<Error> make_log_damage_error(const File& log, std::string_view damage) {
+  const bool is_area = log.get_kind() == FileKind::kLogArea;
+  return make_error(EUCLEAN, fmt::format("the intent log {}{} {}; restore that {}, or run fsck "
                                          "--repair --salvage-log to apply what is intact",
-                                         log_path.string(), damage));
+                                         is_area ? "in " : "", log.get_path().string(), damage,
+                                         is_area ? "volume" : "file"));
 }
 
 Result<std::optional<LogReader>> LogReader::open(File& log, File& image, bool restores_stamp) {
@@ -201,12 +210,12 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image, bool re
   if (log.get_size() > 0) {
     TRY(log.read(0, bytes));
   }
-  if (bytes == decltype(bytes){}) {
+  auto header = std::bit_cast<LogHeader>(bytes);
+  if (bytes == decltype(bytes){} || is_empty_log_header(header)) {
     return std::nullopt;
   }
-  auto header = std::bit_cast<LogHeader>(bytes);
   if (!has_valid_checksum(header)) {
-    return make_log_damage_error(log.get_path(), "has a corrupt header");
+    return make_log_damage_error(log, "has a corrupt header");
   }
   if (header.version < kUnstampedLogVersion || header.version > kLogVersion) {
     return make_error(
@@ -215,7 +224,7 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image, bool re
   }
   // Without the parity slots, nothing would show that a log extended with zeros has lost groups.
   if (header.version > kLinearLogVersion && log.get_size() < kSlotsEndOffset) {
-    return make_log_damage_error(log.get_path(), "is truncated before its first group");
+    return make_log_damage_error(log, "is truncated before its first group");
   }
   if (header.tail_position % kBlockBytes != 0 || header.area_bytes < kMinLogBytes - kBlockBytes ||
       header.area_bytes + kBlockBytes != log.get_size()) {
@@ -234,7 +243,8 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image, bool re
   if (!TRY(belongs_to_image(header, log, image, stamp))) {
     return make_mismatch_error(log, image, stamp);
   }
-  if (header.image_bytes > image.get_size()) {
+  // The host that wrote a log area may have seen more of the device than the volume uses.
+  if (header.image_bytes > image.get_size() && log.get_kind() != FileKind::kLogArea) {
     return make_error(EXDEV,
                       fmt::format("{} has {} bytes, but had {} when its intent log {} was written; "
                                   "keep the log, and extend the image with truncate",
@@ -474,7 +484,7 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
   if (const uint64_t durable_position = TRY(read_durable_position(stamp));
       position < durable_position) {
     return make_log_damage_error(
-        log_->get_path(),
+        *log_,
         fmt::format("is corrupt at position {}, or is an earlier copy: it was durable up to {}",
                     position, durable_position));
   }
@@ -482,8 +492,7 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
 }
 
 tl::unexpected<Error> LogReader::make_corruption_error(uint64_t position) const {
-  return make_log_damage_error(log_->get_path(),
-                               fmt::format("is corrupt at position {}", position));
+  return make_log_damage_error(*log_, fmt::format("is corrupt at position {}", position));
 }
 
 }  // namespace tandemfs

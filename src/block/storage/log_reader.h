@@ -10,8 +10,7 @@
 namespace tandemfs {
 
 // An EUCLEAN error that names the remedy. `damage` completes "the intent log".
-tl::unexpected<Error> make_log_damage_error(const std::filesystem::path& log_path,
-                                            std::string_view damage);
+tl::unexpected<Error> make_log_damage_error(const File& log, std::string_view damage);
 
 class LogReader {
  public:

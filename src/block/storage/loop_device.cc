@@ -18,16 +18,6 @@ constexpr uint64_t kMaxInlineReadBytes = 256 * kKibibyte;
 // otherwise occupy every worker, and stop uncached reads.
 constexpr size_t kMaxAllocationCount = 2;
 
-// A copy of the export is complete without a log, and has no owner.
-Bytes erase_reserved_area(uint64_t offset, Bytes data) {
-  const uint64_t begin = std::max(offset, kReservedAreaBegin);
-  const uint64_t end = std::min(offset + data.size(), kReservedAreaEnd);
-  if (begin < end) {
-    std::fill_n(&data[begin - offset], end - begin, 0);
-  }
-  return data;
-}
-
 }  // namespace
 
 GroupCommitter::Callback LoopDevice::create_callback(
@@ -52,20 +42,23 @@ Task<Status> LoopDevice::run_on_worker(std::function<Status()> job) {
 Task<Result<Bytes>> LoopDevice::read(uint64_t offset, uint64_t length) {
   Bytes data(length);
   if (length <= kMaxInlineReadBytes && store_.read_if_cached(offset, data)) {
-    co_return erase_reserved_area(offset, std::move(data));
+    store_.erase_reserved_ranges(offset, data);
+    co_return std::move(data);
   }
   worker_read_counter.add();
   const auto buffer = std::make_shared<Bytes>(std::move(data));
   CO_TRY(co_await run_on_worker(
       [&store = store_, offset, buffer] { return store.read(offset, *buffer); }));
-  co_return erase_reserved_area(offset, std::move(*buffer));
+  store_.erase_reserved_ranges(offset, *buffer);
+  co_return std::move(*buffer);
 }
 
 Task<Result<Bytes>> LoopDevice::read_uncached(uint64_t offset, uint64_t length) {
   const auto buffer = std::make_shared<Bytes>(length);
   CO_TRY(co_await run_on_worker(
       [&store = store_, offset, buffer] { return store.read_uncached(offset, *buffer); }));
-  co_return erase_reserved_area(offset, std::move(*buffer));
+  store_.erase_reserved_ranges(offset, *buffer);
+  co_return std::move(*buffer);
 }
 
 Task<Result<std::vector<DiskRange>>> LoopDevice::list_data_ranges(DiskRange range) {

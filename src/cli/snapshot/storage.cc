@@ -7,7 +7,7 @@
 #include <sys/stat.h>
 
 #include "base/file_descriptor.h"
-#include "block/storage/log_file.h"
+#include "block/storage/log_location.h"
 #include "cli/power_fence_command.h"
 #include "cli/units.h"
 

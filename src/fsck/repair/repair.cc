@@ -7,6 +7,7 @@
 
 #include "fsck/repair/repair.h"
 
+#include "block/storage/log_format.h"
 #include "fsck/repair/journal_salvage.h"
 #include "fsck/repair/name_repair.h"
 #include "fsck/repair/redo_log.h"
@@ -122,6 +123,37 @@ Task<Status> write_repair(BlockDevice& device, const RepairContext& context) {
   co_return co_await refresh_superblock_copies(device, superblock, context.history);
 }
 
+// Returns `superblock` with a log area at the end of its rings, or nullopt if they are too small.
+// No address changes. Nor does get_max_write_bytes, on which a node that is still mounted relies.
+std::optional<Superblock> plan_log_area(Superblock superblock) {
+  const uint64_t min_ring_bytes =
+      std::max(4 * kMebibyte, round_up(superblock.journal_bytes / 2, kBlockBytes));
+  if (superblock.has_log_area() || superblock.journal_bytes <= min_ring_bytes) {
+    return std::nullopt;
+  }
+  const uint64_t slot_bytes = superblock.get_slot_bytes();
+  superblock.journal_bytes -=
+      std::min(superblock.get_default_log_part_bytes(superblock.get_volume_bytes()),
+               superblock.journal_bytes - min_ring_bytes);
+  superblock.required_features |= kFeatureLogArea;
+  superblock.format_version = kFormatVersion;
+  return validate_geometry(superblock) && superblock.get_slot_bytes() == slot_bytes
+             ? std::optional(superblock)
+             : std::nullopt;
+}
+
+// Requires closed journals, which do not depend on the size of their rings. One write changes the
+// geometry, and the volume stays pending until every copy of the superblock has it too.
+Task<Status> reserve_log_area(BlockDevice& device, const Superblock& superblock,
+                              const GrowthHistory& history) {
+  const Bytes header = encode_empty_log_header();
+  CO_TRY(
+      co_await device.write(superblock.get_log_area().first_address, header, Durability::kDurable));
+  CO_TRY(co_await mark_repair_pending(device, superblock));
+  CO_TRY(co_await refresh_superblock_copies(device, superblock, history));
+  co_return co_await write_superblock(device, superblock, false);
+}
+
 }  // namespace
 
 Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions options) {
@@ -157,7 +189,15 @@ Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions opti
   if (is_damaged) {
     CO_TRY(co_await write_superblock(device, context.superblock, false));
   }
-  co_return RepairReport{.is_repaired = is_damaged, .check = std::move(report)};
+  const auto superblock =
+      options.reserves_log_area ? plan_log_area(context.superblock) : std::nullopt;
+  if (superblock) {
+    CO_TRY(co_await reserve_log_area(device, *superblock, context.history));
+  }
+  co_return RepairReport{
+      .is_repaired = is_damaged,
+      .new_log_area_bytes = superblock ? superblock->get_log_area().get_bytes() : 0,
+      .check = std::move(report)};
 }
 
 }  // namespace tandemfs

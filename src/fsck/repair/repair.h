@@ -11,6 +11,8 @@ struct RepairOptions {
   std::string device_damage;
   // The device has lost durable writes, so the repair verifies the data of every file.
   bool has_lost_writes = false;
+  // Gives a volume without a log area one, from its rings. For a raw device.
+  bool reserves_log_area = false;
   // The only user with access to lost+found and to inodes whose owner is unknown.
   uint32_t owner_uid = 0;
   uint32_t owner_gid = 0;
@@ -22,6 +24,7 @@ struct RepairOptions {
 struct RepairReport {
   // Whether damage has been corrected. The replay of intact journals does not count.
   bool is_repaired = false;
+  uint64_t new_log_area_bytes = 0;  // See RepairOptions::reserves_log_area.
   // Of the repaired volume. If it has errors, the repair has not been written.
   FsckReport check;
 };

@@ -133,7 +133,8 @@ Task<Status> refresh_superblock_copies(BlockDevice& device, const Superblock& su
     const uint64_t address = get_superblock_copy_address(superblock, slot);
     const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));
     const auto copy = decode_superblock_copy(sector, address);
-    if (!copy || copy->superblock.volume_id != superblock.volume_id) {
+    if (!copy || copy->superblock.volume_id != superblock.volume_id ||
+        copy->superblock.journal_bytes != superblock.journal_bytes) {
       CO_TRY(co_await device.write(address, new_sector, Durability::kVolatile));
     }
   }

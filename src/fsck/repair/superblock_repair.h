@@ -19,7 +19,7 @@ struct LoadedSuperblock {
 // Writes nothing. Fails for a foreign or newer volume, and for a corrupt superblock with no copy.
 Task<Result<LoadedSuperblock>> load_superblock(BlockDevice& device, const RepairOptions& options);
 
-// Durably writes the copies that are absent or corrupt.
+// Durably writes the copies that are absent or corrupt, or that precede the log area.
 Task<Status> refresh_superblock_copies(BlockDevice& device, const Superblock& superblock,
                                        const GrowthHistory& history);
 

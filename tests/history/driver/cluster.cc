@@ -109,7 +109,10 @@ Status Cluster::create_volume() {
       options_.flush_latency, fmt::join(options_.settings, "\n"));
   TRY(run_tool({"keygen", options_.directory / "cluster.key"}, 60 * kSecond));
   TRY(create_image());
-  return options_.has_standby ? attach_loop_devices() : Status();
+  if (options_.has_standby) {
+    TRY(attach_loop_devices());
+  }
+  return options_.initial_image.empty() ? format_volume() : Status();
 }
 
 Status Cluster::create_image() const {
@@ -118,9 +121,15 @@ Status Cluster::create_image() const {
         {{"cp", "--sparse=always", options_.initial_image, get_image_path()}, get_log_path("cp")},
         600 * kSecond);
   }
-  std::vector<std::string> mkfs = {"mkfs",    get_image_path(),
-                                   "--size",  options_.volume_size,
-                                   "--nodes", std::to_string(options_.node_count)};
+  return run_command(
+      {{"truncate", "--size", options_.volume_size, get_image_path()}, get_log_path("truncate")});
+}
+
+// Only a volume that is formatted through a device gets a log area.
+Status Cluster::format_volume() const {
+  std::vector<std::string> mkfs = {
+      "mkfs", options_.has_standby ? device_paths_.front() : std::string(get_image_path()),
+      "--nodes", std::to_string(options_.node_count)};
   if (!options_.journal_size.empty()) {
     mkfs.insert(mkfs.end(), {"--journal-size", options_.journal_size});
   }

@@ -68,6 +68,7 @@ class Cluster {
 
  private:
   Status create_image() const;
+  Status format_volume() const;
   Status attach_loop_devices();
   // The boot id and the host of each start of a block server.
   std::map<uint64_t, Target> read_boots() const;

@@ -6,6 +6,7 @@
 
 #include <future>
 #include <semaphore>
+#include <set>
 
 #include "block/storage/log_reader.h"
 #include "block/storage/loop_device.h"
@@ -272,6 +273,44 @@ TEST_F(ImageStoreTest, FailedCheckpointKeepsCommittedWritesInTheLog) {
   for (uint8_t committed = value - 6; committed < value; ++committed) {
     EXPECT_EQ(content[get_offset(committed)], committed);
   }
+}
+
+TEST_F(ImageStoreTest, CloseThatKeepsTheLogAbandonsTheCheckpoint) {
+  store = require_value(ImageStore::create(image, &log));
+  const uint64_t slice_count = get_counter("block.storage.checkpoint_slices");
+  const uint64_t checkpoint_count = get_counter("block.storage.checkpoints");
+  const Bytes data(kImageBytes - kDataOffset, 1);
+  // Starts a sweep, and leaves enough of the ring free that it is paced by time.
+  ASSERT_TRUE(write(kDataOffset, ByteSpan(data).first(7 * kMebibyte)));
+  ASSERT_TRUE(commit());
+  ASSERT_TRUE(
+      wait_until([&] { return get_counter("block.storage.checkpoint_slices") > slice_count; }));
+  ASSERT_TRUE(write(kDataOffset + 7 * kMebibyte, ByteSpan(data).subspan(7 * kMebibyte)));
+  ASSERT_TRUE(store->close_keeping_log());
+  store.reset();
+  EXPECT_EQ(get_counter("block.storage.checkpoints"), checkpoint_count);
+  EXPECT_TRUE(
+      std::ranges::equal(ByteSpan(recover_without_unsynced_writes()).subspan(kDataOffset), data));
+}
+
+TEST_F(ImageStoreTest, LogAreaCannotBeWrittenAndReadsAsZeros) {
+  constexpr LogArea kArea{kMebibyte, 2 * kBlockBytes, 5 * kBlockBytes, 3};
+  store = require_value(ImageStore::create(image, nullptr, {.log_area = kArea}));
+  const uint64_t begin = kMebibyte - kBlockBytes;
+  Bytes content(20 * kBlockBytes, 1);
+  store->erase_reserved_ranges(begin, content);
+  const Bytes sector(kSectorBytes);
+  for (uint64_t offset = 0; offset < content.size(); offset += kSectorBytes) {
+    const bool is_reserved = std::set<uint64_t>{1, 2, 6, 7, 11, 12}.contains(offset / kBlockBytes);
+    const int expected_error = is_reserved ? EPERM : 0;
+    const WriteSegment segment{begin + offset, kSectorBytes, 0, kSectorBytes};
+    EXPECT_EQ(content[offset], is_reserved ? 0 : 1) << offset;
+    EXPECT_EQ(get_error_code(write(begin + offset, sector)), expected_error) << offset;
+    EXPECT_EQ(get_error_code(store->try_write_batch({{&segment, 1}, sector})), expected_error);
+    EXPECT_EQ(get_error_code(write_streamed(begin + offset, sector)), expected_error);
+    EXPECT_EQ(get_error_code(store->discard(begin + offset, kSectorBytes)), expected_error);
+  }
+  EXPECT_EQ(get_error_code(write(begin, content)), EPERM);
 }
 
 TEST_F(ImageStoreTest, ReleasedBlocksAreNotWrittenInPlaceUnlessTheyAreWrittenAgain) {

@@ -7,6 +7,7 @@
 
 #include "base/injected_delay.h"
 #include "base/planted_bug.h"
+#include "block/storage/log_area_file.h"
 #include "block/write_hold.h"
 #include "lossy_file.h"
 #include "net/event_loop.h"
@@ -28,6 +29,16 @@ constexpr uint64_t kMinCheckpointCount = 12;
 constexpr uint64_t kMinCaptureCount = 24;
 constexpr uint64_t kSeedCount = 4;
 
+// Its parts follow the blocks, and split the log's stripe units.
+constexpr LogArea kLogArea{.first_address = kImageBytes,
+                           .part_bytes = 241 * kBlockBytes,
+                           .stride_bytes = 243 * kBlockBytes,
+                           .part_count = 17};
+// It belongs to a rare writer, and lies where a standby reads the view record.
+constexpr uint64_t kHeaderBlock = 1;
+
+enum class LogPlacement : uint8_t { kNone, kFile, kArea };
+
 struct DelayProfile {
   double probability = 0.002;
   Duration max_delay = 2ms;
@@ -43,7 +54,13 @@ std::atomic<uint64_t> next_delay_seed;
   }
 }
 
-uint64_t get_block_offset(uint64_t block) { return kReservedAreaEnd + block * kBlockBytes; }
+uint64_t get_block_offset(uint64_t block) {
+  return block == kHeaderBlock ? kBlockBytes : kReservedAreaEnd + block * kBlockBytes;
+}
+
+uint64_t get_sector_version(const Bytes& content, uint64_t offset) {
+  return *ByteReader(ByteSpan(content).subspan(offset)).read_struct<uint64_t>();
+}
 
 Bytes create_block(uint64_t block, uint64_t version) {
   Bytes data(kBlockBytes, static_cast<uint8_t>(version * (block + 1)));
@@ -55,13 +72,16 @@ Bytes create_block(uint64_t block, uint64_t version) {
 
 class PreemptedStore {
  public:
-  PreemptedStore(DurabilityMode mode, uint64_t seed)
-      : has_log_(mode == DurabilityMode::kIntentLog), random_(seed) {
+  PreemptedStore(LogPlacement placement, uint64_t seed)
+      : has_log_(placement != LogPlacement::kNone),
+        has_area_(placement == LogPlacement::kArea),
+        random_(seed) {
     next_delay_seed = seed << 32;
     image_.set_write_gate(&hold_);
     log_.set_write_gate(&hold_);
+    File* const log = has_area_ ? area_.get() : &log_;
     store_ = require_value(
-        ImageStore::create(image_, has_log_ ? &log_ : nullptr, {.cache_bytes = kCacheBytes}));
+        ImageStore::create(image_, has_log_ ? log : nullptr, {.cache_bytes = kCacheBytes}));
   }
 
   void run_writers() {
@@ -94,10 +114,13 @@ class PreemptedStore {
       std::map<uint64_t, uint64_t> written_versions;
       for (uint64_t count = index == 0 ? 64 : 1; count > 0; --count) {
         const uint64_t block =
-            index + kWriterCount * random.draw_below(index == 0 ? kBusyBlockCount
-                                                                : kBlockCount / kWriterCount);
+            index == kHeaderBlock && random.draw_chance(0.5)
+                ? kHeaderBlock
+                : index + kWriterCount * random.draw_below(index == 0 ? kBusyBlockCount
+                                                                      : kBlockCount / kWriterCount);
         written_versions[block] = ++versions_[block];
-        require_value(write_block(block, random, /*may_stream=*/index != 0));
+        require_value(
+            write_block(block, random, /*may_stream=*/index != 0 && block != kHeaderBlock));
       }
       require_value(store_->get_committer().run_commit());
       for (const auto& [block, version] : written_versions) {
@@ -144,61 +167,73 @@ class PreemptedStore {
     const Capture capture =
         random_.draw_element(std::array{Capture::kKill, Capture::kPowerLoss, Capture::kSnapshot});
     auto [image_content, log_content] = capture_files(capture);
+    for (uint64_t offset = 0; has_area_ && offset < kBlockBytes; offset += kSectorBytes) {
+      ASSERT_GE(get_sector_version(image_content, get_block_offset(kHeaderBlock) + offset),
+                min_versions[kHeaderBlock])
+          << "the volume's header in place, after capture " << static_cast<int>(capture);
+    }
     LossyDisk disk;
     LossyFile image(disk, "image", std::move(image_content));
     LossyFile log(disk, "log", std::move(log_content));
     if (has_log_) {
-      require_value(replay_log(log, image));
+      require_value(replay_log(has_area_ ? *open_log_area_file(image, kLogArea) : log, image));
     }
     const Bytes content = image.get_visible_content();
     for (uint64_t offset = 0; offset < kBlockCount * kBlockBytes; offset += kSectorBytes) {
       const uint64_t block = offset / kBlockBytes;
-      const ByteSpan sector = ByteSpan(content).subspan(kReservedAreaEnd + offset, kSectorBytes);
-      const uint64_t version = *ByteReader(sector).read_struct<uint64_t>();
+      const uint64_t address = get_block_offset(block) + offset % kBlockBytes;
+      const uint64_t version = get_sector_version(content, address);
       ASSERT_GE(version, min_versions[block])
           << "block " << block << " after capture " << static_cast<int>(capture);
-      ASSERT_EQ(sector.back(), static_cast<uint8_t>(version * (block + 1))) << "block " << block;
+      ASSERT_EQ(content[address + kSectorBytes - 1], static_cast<uint8_t>(version * (block + 1)))
+          << "block " << block;
     }
   }
 
   const bool has_log_;
+  const bool has_area_;
   Random random_;
   OpenGate gate_;
   WriteHold hold_{gate_};
   EventLoop loop_{generate_cluster_key()};
   LossyDisk disk_;
-  LossyFile image_{disk_, "image", Bytes(kImageBytes)};
-  LossyFile log_{disk_, "log", Bytes(kMinLogBytes)};
+  LossyFile image_{
+      disk_, "image",
+      Bytes(kImageBytes + (has_area_ ? kLogArea.part_count * kLogArea.stride_bytes : 0))};
+  LossyFile log_{disk_, "log", Bytes(has_area_ ? 0 : kMinLogBytes)};
+  const std::unique_ptr<File> area_ = open_log_area_file(image_, kLogArea);
   std::vector<uint64_t> versions_ = std::vector<uint64_t>(kBlockCount);  // Each has one writer.
   std::vector<std::atomic<uint64_t>> committed_versions_ =
       std::vector<std::atomic<uint64_t>>(kBlockCount);
   std::unique_ptr<ImageStore> store_;
 };
 
-void run_seeds(DurabilityMode mode, uint64_t seed_count) {
+void run_seeds(LogPlacement placement, uint64_t seed_count) {
   spdlog::set_level(spdlog::level::err);
 #ifdef TANDEMFS_PLANTED_BUGS
   delay_function = delay_thread;
 #endif
   for (uint64_t seed = 1; seed <= seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    PreemptedStore(mode, seed).run_writers();
+    PreemptedStore(placement, seed).run_writers();
   }
 }
 
-TEST(PreemptionTest, CommittedWritesSurviveWithALog) {
-  run_seeds(DurabilityMode::kIntentLog, kSeedCount);
+TEST(PreemptionTest, CommittedWritesSurviveWithALog) { run_seeds(LogPlacement::kFile, kSeedCount); }
+
+TEST(PreemptionTest, CommittedWritesSurviveWithALogArea) {
+  run_seeds(LogPlacement::kArea, kSeedCount);
 }
 
 TEST(PreemptionTest, CommittedWritesSurviveWithoutALog) {
-  run_seeds(DurabilityMode::kGroupSync, kSeedCount);
+  run_seeds(LogPlacement::kNone, kSeedCount);
 }
 
 #ifdef TANDEMFS_PLANTED_BUGS
 TEST(PreemptionTest, CheckpointThatSkipsALockedShardAborts) {
   planted_bug = PlantedBug::kSkipLockedCacheShard;
-  EXPECT_EXIT(run_seeds(DurabilityMode::kIntentLog, 25 * kSeedCount),
-              testing::KilledBySignal(SIGABRT), "");
+  EXPECT_EXIT(run_seeds(LogPlacement::kFile, 25 * kSeedCount), testing::KilledBySignal(SIGABRT),
+              "");
   planted_bug = PlantedBug::kNone;
 }
 #endif
