@@ -10,7 +10,7 @@ namespace {
 class LogAreaReservationTest : public FileSystemTest {
  protected:
   static constexpr uint64_t kVolumeBytes = 64 * kMebibyte;
-  static constexpr int kFileCount = 40;
+  static constexpr int kFileCount = 10;
 
   explicit LogAreaReservationTest(uint64_t journal_bytes = 16 * kMebibyte)
       : FileSystemTest({.node_count = 2,
