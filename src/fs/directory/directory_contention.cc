@@ -24,7 +24,7 @@ constexpr uint32_t kLongBucketQueueLength = 4;
 // children.
 constexpr uint64_t kNewPageRecordBytes = 512;
 // A split keeps the root's lock while it waits for pages, which is against the lock order. This
-// timeout ends a deadlock.
+// timeout ends a deadlock that release_when_blocked does not detect.
 constexpr Duration kRootHoldTimeout = std::chrono::milliseconds(200);
 // Each bucket costs a page, and work in each listing, so contention alone creates no more than this
 // many. The chance of a wait follows the number of nodes for each bucket.
@@ -166,8 +166,15 @@ Status split_wide_buckets(const Directory& directory, DirectoryNode& root, uint6
   return split_buckets(directory, root, part_counts, kContentionSplitWays);
 }
 
-Task<> release_after_timeout(LockGuard& guard) {
-  co_await sleep_for(kRootHoldTimeout);
+// The pages cannot come while the claims of other transactions block the reservation, and those
+// may be queued for the root.
+Task<> release_when_blocked(SlotAllocator& slot_allocator, LockGuard& guard) {
+  const auto is_blocked = [&slot_allocator] {
+    return !slot_allocator.claim_requests.empty() &&
+           slot_allocator.get_run_capacity(slot_allocator.claim_requests.front().kind) == 0;
+  };
+  co_await slot_allocator.reservation_changed.wait_for_condition(is_blocked,
+                                                                 get_time() + kRootHoldTimeout);
   guard = {};
 }
 
@@ -214,7 +221,7 @@ Task<> split_contended_root(DirectoryContext& session, InodeId id, LockGuard roo
                                                 SplitCause::kContention, kContentionSplitWays));
   };
   TaskScope timer;
-  timer.spawn(release_after_timeout(root_guard));
+  timer.spawn(release_when_blocked(*session.slot_allocator, root_guard));
   // Without space for the new pages, the root stays as it is.
   std::ignore = co_await run_transaction(session, body);
 }
