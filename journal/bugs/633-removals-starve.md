@@ -1,11 +1,14 @@
-# 633: some removals starve after each node has polled the directory (open)
+# 633: some removals starve after each node has polled the directory
 
 **Found by** an independent tester of the limits of scale.
 
 **Symptom.** No fault. Several nodes read a large directory's attributes and then remove its files in batches. Some batches took up to 89 s in 2.5 million entries.
 
-**Cause,** from reading `fs/directory/directory_times.cc`. Each node starts with the root's lock cached in shared mode, and the removals then compete for its upgrade without starting a shared period.
-One ordinary change on each node beforehand avoids it. No fix was tried.
+**Cause,** from reading `fs/directory/directory_times.cc`. No shared period started, because each node made so many changes in its turn that the root's contention count returned to 0.
+A node that had the root cached in shared mode queued its callers for the upgrade lock. Each of them then got one change for each whole turn of another node.
 
-**Test.** `LargeDirectoryStallTest.NoRemovalStarvesAfterEachNodeHasPolledTheDirectory` is an expected failure. With 3 nodes of 128 callers, one removal takes 29 simulated seconds.
-With that change added on each node, none exceeded 3 s.
+**Fix.** That of [632](632-mass-removal-stalls-others.md): local writers that are queued for the root or for its upgrade lock start a shared period.
+
+**Test.** `LargeDirectoryStallTest.NoRemovalStarvesAfterEachNodeHasPolledTheDirectory`. Without the fix, one removal took 29 simulated seconds. The tester's script now has a slowest batch of 0.09 s.
+
+**Cost.** See 632.

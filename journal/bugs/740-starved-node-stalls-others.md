@@ -6,6 +6,8 @@
 
 **Cause.** A renewal proves 9 turns of the event loop, and not that the node keeps up with revocations.
 
-**Test.** `ImpairedNodeTest.StarvedNodeStallsOthersNoLongerThanADeadOne` is an expected failure. With a turn every 150 ms and 40 removals in progress, another node's create takes 6.9 simulated seconds.
+**Test.** `ImpairedNodeTest.StarvedNodeStallsOthersNoLongerThanADeadOne` is an expected failure. With a turn every 150 ms and a move into a directory at depth 40 in progress, another node's rename takes 5.9 simulated seconds.
+
+**Fixed part.** A queue of short calls no longer counts, since [their turns are bounded](632-mass-removal-stalls-others.md). The earlier test, in which 40 removals cost 6.9 s, is now `QueuedCallsOfAStarvedNodeStallOthersNoLongerThanADeadOne`.
 
 **Wrong guess.** A walk through 40 directories whose locks the starved node had cached took less than 3 s. The node must have calls of its own in progress.

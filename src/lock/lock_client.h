@@ -121,6 +121,8 @@ class LockGuard {
 
   // Whether another node is waiting for the lock now.
   bool is_revoked() const;
+  // Whether at least `count` requests of this node wait for kExclusive.
+  bool has_local_writers(size_t count) const;
   // How many other nodes, up to 127, were queued for kExclusive or by prefetch_for_update when this
   // node was granted kExclusive.
   uint32_t get_waiting_writer_count() const;
@@ -213,8 +215,8 @@ class LockClient {
                                             LockOwner& owner, Options options);
   virtual ~LockClient() = default;
 
-  // Waits in FIFO order. A grant is used by the requests that waited for it before the node
-  // honours a revocation.
+  // Waits in FIFO order. A grant is used by the requests that waited for it, for a bounded time,
+  // before the node honours a revocation.
   LockRequest request_lock(ResourceId resource, LockMode mode,
                            std::string_view overwrite_key = {}) {
     return {*this, resource, mode, overwrite_key};

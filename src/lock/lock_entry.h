@@ -70,8 +70,9 @@ class LockEntry : public boost::intrusive::list_base_hook<>, public GuardedState
   uint64_t last_change_sequence = 0;  // The journal record of the last of them.
   uint64_t probe_id = 0;              // Of a probe that no report has started to answer, or 0.
 
-  std::string overwritten_key;         // The latest under the current kExclusive grant.
-  IntrusiveList<LocalWaiter> waiters;  // Those with a turn are first.
+  std::string overwritten_key;           // The latest under the current kExclusive grant.
+  IntrusiveList<LocalWaiter> waiters;    // Those with a turn are first.
+  std::optional<Instant> turn_deadline;  // Set by the grant's first turn that delays a revocation.
   WaitQueue contention_waiters;
   uint64_t first_broadcast_sequence = UINT64_MAX;  // Under the current kExclusive grant.
 };

@@ -57,6 +57,12 @@ bool LockGuard::has_contention_flag() const { return get_entry().was_contended; 
 
 bool LockGuard::is_revoked() const { return get_entry().is_revoked(); }
 
+bool LockGuard::has_local_writers(size_t count) const {
+  return std::ranges::any_of(get_entry().waiters, [&count](const LocalWaiter& waiter) {
+    return waiter.mode == LockMode::kExclusive && --count == 0;
+  });
+}
+
 uint32_t LockGuard::get_waiting_writer_count() const { return get_entry().waiting_writer_count; }
 
 void LockGuard::return_when_idle() const { get_entry().return_when_idle(); }

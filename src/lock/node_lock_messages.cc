@@ -38,6 +38,7 @@ class ScopedMapElement {
 
 // Moves the waiters that the entry's mode satisfies to the front of the queue, in their order.
 void assign_turns(LockEntry& entry) {
+  entry.turn_deadline.reset();
   IntrusiveList<LocalWaiter> unsatisfied_waiters;
   for (auto iterator = entry.waiters.begin(); iterator != entry.waiters.end();) {
     LocalWaiter& waiter = *iterator++;

@@ -15,6 +15,8 @@ constexpr size_t kMaxEvictionBatchSize = 64;
 constexpr size_t kUseEpochsPerCache = 16;
 // Of one server, to which each request examines all of them.
 constexpr size_t kMaxDeferredReturnCount = 64;
+// How long the waiters of one grant may delay a revocation. A handoff takes a few milliseconds.
+constexpr Duration kMaxTurnsDuration = std::chrono::milliseconds(20);
 
 Counter sent_requests("lock.client.requests");
 Counter sent_releases("lock.client.releases");
@@ -22,6 +24,21 @@ Counter sent_values("lock.client.sent_values");
 Counter write_backs("lock.client.write_backs");
 Counter slow_link_evictions("lock.client.slow_link_evictions");
 Counter evictions("lock.client.evictions");
+Counter expired_turns("lock.client.expired_turns");
+
+// Precedes a turn that delays a revocation. Returns true, having cancelled all remaining turns, if
+// their deadline has passed. The first such turn of a grant always runs, which ensures progress.
+bool cancel_expired_turns(LockEntry& entry) {
+  const Instant now = get_time();
+  entry.turn_deadline = entry.turn_deadline.value_or(now + kMaxTurnsDuration);
+  if (now < *entry.turn_deadline) {
+    return false;
+  }
+  for (LocalWaiter& waiter : entry.waiters) {
+    expired_turns.add(std::exchange(waiter.has_turn, false) ? 1 : 0);
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -163,8 +180,9 @@ void NodeLockTable::advance_entry(LockEntry& entry) {
 void NodeLockTable::admit_waiters(LockEntry& entry) {
   while (!entry.waiters.empty()) {
     LocalWaiter& waiter = entry.waiters.front();
-    if ((entry.is_revoked() && !waiter.has_turn && !entry.is_revocation_postponed) ||
-        !entry.permits_guard(waiter.mode)) {
+    if (!entry.permits_guard(waiter.mode) ||
+        (entry.is_revoked() && !entry.is_revocation_postponed &&
+         (!waiter.has_turn || cancel_expired_turns(entry)))) {
       return;
     }
     entry.waiters.pop_front();

@@ -52,6 +52,12 @@ uint32_t count_waiting_writers(const Directory& directory) {
   return count;
 }
 
+bool has_local_writers(const Directory& directory, size_t count) {
+  return std::ranges::any_of(directory.list_root_guards(), [count](const LockGuard* guard) {
+    return guard->has_local_writers(count);
+  });
+}
+
 bool should_share_root(const Directory& directory, DirectoryView& root) {
   Transaction& transaction = directory.get_transaction();
   // Readers cause waits too, so the previous change must be another node's, and recent.
@@ -60,7 +66,9 @@ bool should_share_root(const Directory& directory, DirectoryView& root) {
       std::abs(get_wall_time_ns() - root.contention_time_ns) <= kConcurrentWriterNs;
   const bool is_contended = update_contention(transaction, root) >= kSharingContentionLevel ||
                             count_waiting_writers(directory) >= kSharingWriterCount;
-  return is_contended && follows_other_writer;
+  // One node's callers would otherwise wait for their buckets and inodes one at a time.
+  return (is_contended && follows_other_writer) ||
+         (transaction.has_waited_below_root && has_local_writers(directory, kSharingWriterCount));
 }
 
 }  // namespace
@@ -92,8 +100,9 @@ Status prepare_directory_change(const Directory& directory) {
     }
     return lock_unless_period_starts();
   }
-  // The period has started while this node was queued, and others still are.
-  if (std::ranges::any_of(directory.list_root_guards(), &LockGuard::is_revoked) &&
+  // The period has started while this transaction was queued, and others still are.
+  if ((std::ranges::any_of(directory.list_root_guards(), &LockGuard::is_revoked) ||
+       has_local_writers(directory, 1)) &&
       !transaction.counts_subdirectories) {
     yielded_root_count.add();
     directory.request_retries();

@@ -247,6 +247,7 @@ LockRequest Transaction::request_lock(const HeldLock& held) {
 }
 
 bool Transaction::accept_guard(HeldLock& held, LockGuard guard) {
+  has_waited_below_root |= get_resource_class(held.resource) > ResourceClass::kRoot;
   if (guard) {
     held.guard = std::move(guard);
     return true;
@@ -334,6 +335,7 @@ Task<Status> Transaction::read_requested_pages() {
 Task<Status> Transaction::read_from_disk(PageRequest request) {
   const auto [resource_id, address, page_bytes] = request;
   page_read_count.add();
+  has_waited_below_root |= get_resource_class(resource_id) > ResourceClass::kRoot;
   const Bytes page = CO_TRY(co_await read_blocks(session_, address, page_bytes));
   SharedBytes image;
   if (const auto extracted = extract_image(page, address, session_.superblock.volume_id)) {

@@ -86,6 +86,7 @@ struct TransactionAnnotations {
   bool counts_subdirectories = false;                 // Set by record_directory_change.
   uint8_t index_snapshot_count = 0;                   // See Directory::restart_with_index_hint.
   bool has_recorded_access = false;                   // For Prefetcher::record_access.
+  bool has_waited_below_root = false;  // For a lock or page that follows kRoot in the lock order.
   InodeUse inode_use = InodeUse::kContent;
   // A call of the filesystem returns its result. That call is answered, and local callers see the
   // change, only once it is durable.

@@ -37,10 +37,21 @@ class ImpairedNodeTest : public SimulatedStallTest {
     }
     co_return Status();
   }
+
+  // Node 0 gets 13 turns in each lease meanwhile, and is not fenced.
+  void wait_while_node_0_is_starved(const PendingCall& call) {
+    SimulatedProcess& starved = get_process(0);
+    starved.pause();
+    for (int turn = 0; turn < 600 && !wait_for_call(call, 150ms); ++turn) {
+      starved.resume();
+      simulator.run_for(10us);
+      starved.pause();
+    }
+    starved.resume();
+  }
 };
 
-// Node 0 gets 13 turns in each lease, and is not fenced.
-TEST_F(ImpairedNodeTest, StarvedNodeStallsOthersNoLongerThanADeadOne) {
+TEST_F(ImpairedNodeTest, QueuedCallsOfAStarvedNodeStallOthersNoLongerThanADeadOne) {
   const InodeId directory = create_directory(0, root, "directory");
   std::vector<std::string> names(40);
   for (size_t index = 0; index < names.size(); ++index) {
@@ -55,19 +66,31 @@ TEST_F(ImpairedNodeTest, StarvedNodeStallsOthersNoLongerThanADeadOne) {
     removals.push_back(start_call(0, get_node(0).unlink(caller, directory, name)));
   }
   simulator.run_for(10us);
-  SimulatedProcess& starved = get_process(0);
-  starved.pause();
   const PendingCall call = start_create(1, directory, "message");
-  for (int turn = 0; turn < 600 && !wait_for_call(call, 150ms); ++turn) {
-    starved.resume();
-    simulator.run_for(10us);
-    starved.pause();
-  }
-  starved.resume();
+  wait_while_node_0_is_starved(call);
   ASSERT_TRUE(call->error);
   for (const PendingCall& removal : removals) {
     ASSERT_TRUE(wait_for_call(removal));
   }
+  EXPECT_LE(call->duration / 1ms, kMaxStall / 1ms);
+}
+
+// The move needs a turn for the lock of each ancestor, while it has that of the source directory.
+TEST_F(ImpairedNodeTest, StarvedNodeStallsOthersNoLongerThanADeadOne) {
+  const InodeId source = create_directory(0, root, "source");
+  create_directory(0, source, "moved");
+  InodeId destination = root;
+  for (int level = 0; level < 40; ++level) {
+    destination = create_directory(2, destination, "directory");
+  }
+  const PendingCall move = start_call(
+      0, get_node(0).rename(caller, source, "moved", destination, "moved", RenameMode::kReplace));
+  simulator.run_for(5ms);
+  const PendingCall call = start_call(
+      1, get_node(1).rename(caller, root, "source", root, "renamed", RenameMode::kReplace));
+  wait_while_node_0_is_starved(call);
+  ASSERT_TRUE(call->error);
+  ASSERT_TRUE(wait_for_call(move));
   EXPECT_KNOWN_BUG(740, call->duration <= kMaxStall) << call->duration / 1ms << " ms";
 }
 

@@ -28,7 +28,7 @@ class LargeDirectoryStallTest : public SimulatedStallTest {
     return fmt::format("1700000000.M{}.host{}", index, node);
   }
 
-  enum class Change : uint8_t { kCreate, kRemove };
+  enum class Change : uint8_t { kCreate, kRemove, kRemoveAbsent };
 
   Task<Status> create_name(uint32_t node, size_t index) {
     const std::string name = make_name(node, index);
@@ -41,6 +41,12 @@ class LargeDirectoryStallTest : public SimulatedStallTest {
   Task<Status> remove_name(uint32_t node, size_t index) {
     const std::string name = make_name(node, index);
     co_return co_await get_node(node).unlink(caller, directory, name);
+  }
+
+  Task<Status> remove_absent_name(uint32_t node, size_t index) {
+    const Status status = co_await remove_name(node, SIZE_MAX - index);
+    EXPECT_EQ(get_error(status), ENOENT);
+    co_return Status();
   }
 
   // Applies `change` to the indexes below `name_count`, with `caller_count` calls in progress.
@@ -85,8 +91,9 @@ class LargeDirectoryStallTest : public SimulatedStallTest {
                           size_t stride) {
     for (size_t index = first_index; index < name_count; index += stride) {
       const Duration start_time = simulator.get_elapsed_time();
-      Task<Status> call =
-          change == Change::kCreate ? create_name(node, index) : remove_name(node, index);
+      Task<Status> call = change == Change::kCreate   ? create_name(node, index)
+                          : change == Change::kRemove ? remove_name(node, index)
+                                                      : remove_absent_name(node, index);
       CO_TRY(co_await call);
       longest_change = std::max(longest_change, simulator.get_elapsed_time() - start_time);
     }
@@ -104,7 +111,31 @@ TEST_F(LargeDirectoryStallTest, MassRemovalStallsNoCreateOfAnotherNode) {
   const PendingCall create = start_create(1, directory, "message");
   ASSERT_TRUE(wait_for_call(create));
   wait_for_callers(removals);
-  EXPECT_KNOWN_BUG(632, create->duration <= kMaxStall) << create->duration / 1ms << " ms";
+  EXPECT_LE(create->duration / 1ms, 1000);
+}
+
+// These commit nothing, and so cannot start a shared period.
+TEST_F(LargeDirectoryStallTest, FailingRemovalsStallNoCreateOfAnotherNode) {
+  constexpr size_t kNameCount = 100'000;
+  constexpr size_t kRemovalCount = 6144;
+  change_names(/*node_count=*/1, Change::kCreate, kNameCount);
+  clear_caches();
+  const auto removals = start_callers(0, Change::kRemoveAbsent, kRemovalCount, kRemovalCount);
+  simulator.run_for(100ms);
+  const PendingCall create = start_create(1, directory, "message");
+  ASSERT_TRUE(wait_for_call(create));
+  wait_for_callers(removals);
+  EXPECT_LE(create->duration / 1ms, 200);
+}
+
+TEST_F(LargeDirectoryStallTest, ConcurrentRemovalsOfOneNodeReadTheirInodesInParallel) {
+  constexpr size_t kNameCount = 6000;
+  change_names(/*node_count=*/1, Change::kCreate, kNameCount);
+  clear_caches();
+  const Duration start_time = simulator.get_elapsed_time();
+  change_names(/*node_count=*/1, Change::kRemove, kNameCount);
+  // A read takes at least 0.5 ms.
+  EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1ms, kNameCount / 4);
 }
 
 TEST_F(LargeDirectoryStallTest, NoRemovalStarvesAfterEachNodeHasPolledTheDirectory) {
@@ -116,7 +147,7 @@ TEST_F(LargeDirectoryStallTest, NoRemovalStarvesAfterEachNodeHasPolledTheDirecto
   }
   longest_change = {};
   change_names(kNodeCount, Change::kRemove, kNameCount);
-  EXPECT_KNOWN_BUG(633, longest_change <= kMaxStall) << longest_change / 1ms << " ms";
+  EXPECT_LE(longest_change / 1ms, 1000);
 }
 
 TEST_F(LargeDirectoryStallTest, RenameWithinADirectoryDoesNotWaitForAnotherNodesScan) {
