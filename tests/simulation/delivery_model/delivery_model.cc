@@ -95,6 +95,7 @@ DeliveryModel::DeliveryModel(const Options& options)
       cluster_(simulator_, make_cluster_settings(options)) {
   SimulatedNetwork& network = simulator_.get_network();
   network.set_segment_time(kBlockServerHost.get_name(), options_.array_packet_us * 1us);
+  network.set_byte_time(kBlockServerHost.get_name(), options_.array_byte_ns * 1ns);
   for (uint32_t index = 0; index < options_.lock_packet_us.size(); ++index) {
     network.set_segment_time(HostId{Role::kLockServer, index}.get_name(),
                              options_.lock_packet_us[index] * 1us);
@@ -258,9 +259,20 @@ Task<> DeliveryModel::prefill_directory(FileSystem& file_system) {
 }
 
 // The time from the reply to one FUSE request until the next request.
-Task<> DeliveryModel::wait_for_kernel() const {
+Task<> DeliveryModel::wait_for_kernel(const FileSystem& file_system) {
   if (options_.request_us > 0) {
-    co_await sleep_for(std::chrono::microseconds(options_.request_us));
+    Instant& idle_time = cpu_idle_times_[&file_system];
+    idle_time = (options_.has_one_cpu ? std::max(idle_time, get_time()) : get_time()) +
+                std::chrono::microseconds(options_.request_us);
+    co_await sleep_until(idle_time);
+  }
+}
+
+// The kernel checks the permissions of each directory in a path. `directory` stands for all.
+Task<> DeliveryModel::walk_path(FileSystem& file_system, InodeId directory) {
+  for (uint32_t index = 0; index < options_.path_depth; ++index) {
+    co_await wait_for_kernel(file_system);
+    (co_await file_system.get_cached_attributes(directory)).value();
   }
 }
 
@@ -279,6 +291,8 @@ Task<> DeliveryModel::deliver_messages(FileSystem& file_system, Mount& mount) {
   bool has_seen_fault = false;
   // The kernel keeps the dentry of a delivered file.
   std::optional<InodeId> previous_file;
+  const Confirmation confirmation =
+      options_.path_depth > 0 ? Confirmation::kInherited : Confirmation::kRequired;
   while (!is_stopping_) {
     if (const Duration delay = resume_time_ - simulator_.get_elapsed_time(); delay > Duration()) {
       co_await sleep_for(delay);
@@ -303,20 +317,34 @@ Task<> DeliveryModel::deliver_messages(FileSystem& file_system, Mount& mount) {
     if (options_.mailbox_count > 1) {
       temporary = co_await open_directory(file_system, "tmp", mailbox);
     }
+    co_await walk_path(file_system, temporary);
     co_await mutex.lock();
-    std::ignore = co_await file_system.lookup({}, temporary, name);
-    co_await wait_for_kernel();
-    const InodeId file =
-        (co_await file_system.create({}, temporary, name, {S_IFREG | 0644})).value().id;
-    mutex.unlock();
-    co_await wait_for_kernel();
+    std::ignore = co_await file_system.lookup({}, temporary, name, confirmation);
+    co_await wait_for_kernel(file_system);
+    InodeId file;
+    if (options_.path_depth > 0) {
+      RecordId record;
+      file = (co_await file_system.begin_create({}, temporary, name, 0644, record))
+                 .value()
+                 .id;
+      mutex.unlock();
+      co_await wait_for_kernel(file_system);
+      const bool is_created = (co_await file_system.wait_for_record(record)).value();
+      CHECK(is_created);
+    } else {
+      file = (co_await file_system.create({}, temporary, name, {S_IFREG | 0644})).value().id;
+      mutex.unlock();
+    }
+    co_await wait_for_kernel(file_system);
     (co_await file_system.write({}, file, 0, body)).value();
-    co_await wait_for_kernel();
+    co_await wait_for_kernel(file_system);
     const Status sync_status = co_await file_system.sync(file);
     CHECK(sync_status.has_value());
     if (options_.mailbox_count > 1) {
       delivered = co_await open_directory(file_system, "new", mailbox);
     }
+    co_await walk_path(file_system, temporary);
+    co_await walk_path(file_system, delivered);
     const bool needs_rename_mutex = !options_.uses_rename_ioctl && !options_.uses_link;
     if (!options_.uses_rename_ioctl) {
       co_await mutex.lock();
@@ -324,29 +352,30 @@ Task<> DeliveryModel::deliver_messages(FileSystem& file_system, Mount& mount) {
     if (needs_rename_mutex) {
       co_await mount.rename_mutex.lock();
     }
-    co_await wait_for_kernel();
-    file_system.drop_references((co_await file_system.lookup({}, temporary, name)).value().id, 1);
-    co_await wait_for_kernel();
+    co_await wait_for_kernel(file_system);
+    file_system.drop_references(
+        (co_await file_system.lookup({}, temporary, name, confirmation)).value().id, 1);
+    co_await wait_for_kernel(file_system);
     Result<Attributes> target = make_error(ENOENT);
     if (!options_.uses_rename_ioctl) {
       const Credentials renamer{.is_renaming = true};
-      target = co_await file_system.lookup(renamer, delivered, target_name);
+      target = co_await file_system.lookup(renamer, delivered, target_name, confirmation);
       // The kernel's dentry has another inode, so it repeats the lookup.
       if (target) {
         file_system.drop_references(target->id, 1);
-        co_await wait_for_kernel();
-        target = co_await file_system.lookup(renamer, delivered, target_name);
+        co_await wait_for_kernel(file_system);
+        target = co_await file_system.lookup(renamer, delivered, target_name, confirmation);
       }
     }
     if (previous_file) {
       file_system.drop_references(*previous_file, 1);
     }
-    co_await wait_for_kernel();
+    co_await wait_for_kernel(file_system);
     const uint64_t first_concurrent_index = rename_count_;
     if (options_.uses_link) {
       (co_await file_system.link({}, file, delivered, target_name)).value();
       file_system.drop_references(file, 1);
-      co_await wait_for_kernel();
+      co_await wait_for_kernel(file_system);
       const Status unlink_status = co_await file_system.unlink({}, temporary, name);
       CHECK(unlink_status.has_value());
     } else {
@@ -404,7 +433,7 @@ Task<> DeliveryModel::consume_message(FileSystem& file_system, Mount& mount, uin
   Mutex& mutex = mount.mailbox_mutexes[mailbox];
   co_await mutex.lock();
   const InodeId file = (co_await file_system.lookup({}, directory, name)).value().id;
-  co_await wait_for_kernel();
+  co_await wait_for_kernel(file_system);
   if (options_.moves_to_cur) {
     const InodeId current = co_await open_directory(file_system, "cur", mailbox);
     co_await mount.rename_mutex.lock();
@@ -417,7 +446,7 @@ Task<> DeliveryModel::consume_message(FileSystem& file_system, Mount& mount, uin
   mutex.unlock();
   const Bytes body = (co_await file_system.read(file, 0, kMebibyte)).value();
   CHECK(body == make_body(message.id));
-  co_await wait_for_kernel();
+  co_await wait_for_kernel(file_system);
   co_await mutex.lock();
   const Status status = co_await file_system.unlink({}, directory, name);
   CHECK(status.has_value());

@@ -30,8 +30,13 @@ class DeliveryModel {
     // What each packet costs the machine of the block server, and that of each lock server.
     uint32_t array_packet_us = 0;
     std::vector<uint32_t> lock_packet_us;
+    uint32_t array_byte_ns = 0;
     uint32_t flush_us = 1000;
     uint32_t request_us = 0;
+    bool has_one_cpu = false;  // A node's threads take their `request_us` one after another.
+    // The directories of the volume in the path of a delivered file. With 0, no path is walked and
+    // each lookup has its own confirmation.
+    uint32_t path_depth = 0;
     uint32_t name_count = 0;
     uint32_t race_percent = 100;
     uint32_t readers_per_node = 0;
@@ -123,7 +128,8 @@ class DeliveryModel {
   Task<> create_mailboxes(FileSystem& file_system, uint32_t first_index);
   uint32_t choose_mailbox();
   Task<> prefill_directory(FileSystem& file_system);
-  Task<> wait_for_kernel() const;
+  Task<> wait_for_kernel(const FileSystem& file_system);
+  Task<> walk_path(FileSystem& file_system, InodeId directory);
   std::string make_name(uint64_t id, size_t node) const;
   std::string choose_target_name(const std::string& temporary_name);
   Task<> deliver_messages(FileSystem& file_system, Mount& mount);
@@ -142,6 +148,7 @@ class DeliveryModel {
   std::vector<Consumer> consumers_;
   Simulator simulator_;
   SimulatedCluster cluster_;
+  std::map<const FileSystem*, Instant> cpu_idle_times_;
   uint64_t next_id_ = 0;
   uint64_t rename_count_ = 0;
   size_t running_task_count_ = 0;

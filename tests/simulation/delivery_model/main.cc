@@ -64,8 +64,13 @@ int run_program(int argc, char** argv) {
   app.add_option("--array-packet", options.array_packet_us,
                  "Microseconds for each packet of the block server");
   app.add_option("--lock-packet", options.lock_packet_us, "The same for each lock server");
+  app.add_option("--array-byte", options.array_byte_ns,
+                 "Nanoseconds for each byte of the block server");
   app.add_option("--flush", options.flush_us, "Microseconds for a durable write");
   app.add_option("--request", options.request_us, "Microseconds between two FUSE requests");
+  app.add_flag("--one-cpu", options.has_one_cpu, "A node's threads take turns for --request");
+  app.add_option("--path-depth", options.path_depth,
+                 "Directories that the kernel checks in each path; 0 for no path walks");
   auto* const names = app.add_option("--names", options.name_count,
                                      "Rename onto this many names; 0 for unique names");
   app.add_option("--race-percent", options.race_percent, "The share of renames that use --names")
