@@ -41,6 +41,9 @@ enum class PlantedBug {
   kIgnoreLostBuffer,
   kUseStaleDeltaBase,
   kSkipLockedCacheShard,
+  kConfirmBySentBatch,
+  kConfirmByEarlierRecord,
+  kConfirmByAnyWriteOrFlush,
 };
 
 #ifdef TANDEMFS_PLANTED_BUGS

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "base/planted_bug.h"
 #include "block/write_hold.h"
 #include "runtime/latency_histogram.h"
 
@@ -148,8 +149,12 @@ Task<> ServerSession::run_operation(Operation operation) {
   }
   // The check follows the execution, because a read may return what a successor has written. A
   // fence would have rejected a durable write.
-  bool is_confirmed = confirmer_ == nullptr || (result && operation.request.is_write() &&
-                                                needs_durability(operation.request));
+  const bool has_written_device =
+      is_bug_planted(PlantedBug::kConfirmByAnyWriteOrFlush)
+          ? operation.request.is_write() || needs_durability(operation.request)
+          : operation.request.is_write() && needs_durability(operation.request) &&
+                !operation.only_releases_blocks;
+  bool is_confirmed = confirmer_ == nullptr || (result && has_written_device);
   while (!is_closed_ && !(is_confirmed && fence_store_.is_boot_current())) {
     if (!is_confirmed) {
       is_confirmed = co_await confirmer_->confirm_ownership();
@@ -357,7 +362,7 @@ Task<Status> ServerSession::modify(const Operation& operation) {
   co_return report_device_error(co_await transfer, request);
 }
 
-Task<Result<Bytes>> ServerSession::write_batch(const Operation& operation) {
+Task<Result<Bytes>> ServerSession::write_batch(Operation& operation) {
   const nbd::Request& request = operation.request;
   if ((request.flags & ~(nbd::kRequestFua | nbd::kRequestLazyReply)) != 0) {
     co_return make_error(nbd::kErrorInvalid);
@@ -370,7 +375,9 @@ Task<Result<Bytes>> ServerSession::write_batch(const Operation& operation) {
   // One entry covers all segments, because several could deadlock with a conditional write.
   uint64_t begin = UINT64_MAX;
   uint64_t end = 0;
+  operation.only_releases_blocks = true;
   for (const WriteSegment& segment : batch.segments) {
+    operation.only_releases_blocks &= segment.sectors == kReleasedSectors;
     begin = std::min<uint64_t>(begin, segment.offset);
     end = std::max(end, segment.offset + segment.length);
   }

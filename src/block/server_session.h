@@ -41,6 +41,7 @@ class ServerSession {
     // As of arrival: a later registration must not revive a write of a fenced one.
     std::optional<Registration> registration;
     Instant arrival_time;
+    bool only_releases_blocks = false;  // Such a batch need not reach the device.
   };
 
   Task<Status> receive_requests();
@@ -54,7 +55,7 @@ class ServerSession {
   Task<Result<Bytes>> extend(const Operation& operation);
   Task<Result<Bytes>> hold_writes(uint64_t timeout_ns);
   Task<Status> modify(const Operation& operation);
-  Task<Result<Bytes>> write_batch(const Operation& operation);
+  Task<Result<Bytes>> write_batch(Operation& operation);
 
   Status register_writer(ByteSpan payload);
   Status check_not_fenced(const std::optional<Registration>& registration) const;

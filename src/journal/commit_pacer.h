@@ -8,9 +8,8 @@
 // journal/commit-pacing.md.
 
 #include <algorithm>
-#include <array>
 
-#include "runtime/scheduler.h"
+#include "journal/recent_latency.h"
 
 namespace tandemfs {
 
@@ -18,11 +17,12 @@ class CommitPacer {
  public:
   void record_latency(Duration latency) {
     base_latency_ = std::min(base_latency_, latency);
-    recent_latencies_[sample_count_++ % recent_latencies_.size()] = latency;
-    // The minimum ignores single slow writes, and falls as soon as the queue has drained.
-    const Duration queue_delay = std::ranges::min(recent_latencies_) - base_latency_;
+    recent_latency_.add_sample(latency);
+    const Duration queue_delay = get_recent_latency() - base_latency_;
     delay_ = std::clamp(kGain * (queue_delay - kToleratedDelay), Duration::zero(), base_latency_);
   }
+
+  Duration get_recent_latency() const { return recent_latency_.get_minimum(); }
 
   // How long a record accepts transactions after the first has started to wait for it.
   Duration get_delay() const { return delay_; }
@@ -34,8 +34,7 @@ class CommitPacer {
   static constexpr int kGain = 2;
 
   Duration base_latency_ = Duration::max();
-  std::array<Duration, 4> recent_latencies_{};
-  size_t sample_count_ = 0;
+  RecentLatency recent_latency_;
   Duration delay_{};
 };
 

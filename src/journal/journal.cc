@@ -24,7 +24,6 @@
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "format/page.h"
-#include "journal/commit_pacer.h"
 #include "journal/pending_record.h"
 #include "journal/ring_releaser.h"
 #include "runtime/latency_histogram.h"
@@ -126,7 +125,7 @@ class RingJournal final : public Journal {
     transaction_count.add();
     if (has_open_record_ &&
         records_.back()->max_body_bytes + transaction_bytes > get_seal_bytes()) {
-      commit_open_record();
+      seal_open_record();
     }
     if (!has_open_record_) {
       open_record();
@@ -144,7 +143,7 @@ class RingJournal final : public Journal {
                               /*goes_home_with_record=*/block.is_new});
     }
     if (records_.back()->max_body_bytes >= get_seal_bytes()) {
-      commit_open_record();
+      seal_open_record();
     }
     return sequence;
   }
@@ -159,6 +158,9 @@ class RingJournal final : public Journal {
       return &record.durability_waiters;
     }
     const bool is_open = has_open_record_ && sequence == get_appended_sequence();
+    if (is_open && should_defer_commit_ && should_defer_commit_()) {
+      return &record.durability_waiters;
+    }
     if (!is_open || pacer_.get_delay() == Duration::zero()) {
       durability_target_ = sequence;
       commit_waiters_.notify_all();
@@ -170,6 +172,22 @@ class RingJournal final : public Journal {
     }
     return &record.durability_waiters;
   }
+
+  void set_commit_filter(std::function<bool()> should_defer) override {
+    should_defer_commit_ = std::move(should_defer);
+  }
+
+  std::optional<uint64_t> commit_open_record() override {
+    if (!has_open_record_) {
+      return std::nullopt;
+    }
+    durability_target_ = get_appended_sequence();
+    CHECK(durability_target_ > issued_.sequence);
+    commit_waiters_.notify_all();
+    return durability_target_;
+  }
+
+  const CommitPacer& get_pacer() const override { return pacer_; }
 
   JournalTail copy_tail() const override {
     return {.journal_id = id_,
@@ -244,7 +262,7 @@ class RingJournal final : public Journal {
     commit_waiters_.notify_all();
   }
 
-  void commit_open_record() {
+  void seal_open_record() {
     has_open_record_ = false;
     request_durability(get_appended_sequence());
   }
@@ -530,6 +548,7 @@ class RingJournal final : public Journal {
   bool has_open_record_ = false;
   WaitQueue commit_waiters_;
   CommitPacer pacer_;
+  std::function<bool()> should_defer_commit_;
 
   Instant checkpoint_deadline_ = Instant::max();
   std::optional<Boundary> next_checkpoint_;  // Flushed at home, and not yet in a durable header.

@@ -12,6 +12,7 @@
 #include <chrono>
 #include <memory>
 
+#include "journal/commit_pacer.h"
 #include "journal/journal_tail.h"
 #include "runtime/wait.h"
 
@@ -90,6 +91,14 @@ class Journal {
   // durable, and otherwise a queue that is notified once, when it is. Wait on it at once or never.
   virtual WaitQueue* request_durability(uint64_t sequence) = 0;
   Task<> wait_until_durable(uint64_t sequence);
+
+  // request_durability calls `should_defer` for the open record. If that returns true, the record
+  // waits for commit_open_record, or at most for `commit_delay`.
+  virtual void set_commit_filter(std::function<bool()> should_defer) = 0;
+  // Starts the write of the open record, if there is one, and returns its sequence. No byte of that
+  // record was sent before this call.
+  virtual std::optional<uint64_t> commit_open_record() = 0;
+  virtual const CommitPacer& get_pacer() const = 0;
 
   virtual JournalTail copy_tail() const = 0;
 

@@ -25,7 +25,8 @@ if(TANDEMFS_PLANTED_BUGS)
     # The bugs of the high-water marks need a rollback, which tests/unit/membership simulates.
     # Buffered writes break the model's durability, so tests/unit/write_buffers has their bug.
     # The simulator has no threads, so tests/unit/block has the bug of the block server's cache.
-    if(bug_index GREATER 0 AND NOT bug MATCHES "Mark|LostBuffer|CacheShard")
+    # The wrong confirmations need a fence within one round trip, which the unit tests arrange.
+    if(bug_index GREATER 0 AND NOT bug MATCHES "Mark|LostBuffer|CacheShard|ConfirmBy")
       string(COMPARE EQUAL ${bug} UseStaleDeltaBase needs_reuse)
       add_test(NAME planted.${bug} COMMAND simulate --planted-bug ${bug_index} --seeds 6000
                                            $<${needs_reuse}:--reuse>

@@ -78,6 +78,29 @@ TEST_F(DeliveryModelTest, HostPartsThatIdentifyNoNodeCostNothing) {
   }
 }
 
+// The array's costs are those of 64 nodes on separate machines, scaled to 8. Each delivery needs
+// ten confirmations. Without shared packets, the share is 37%.
+TEST_F(DeliveryModelTest, StoppableClocksKeepMostOfTheRateOfASaturatedArray) {
+  const auto count_deliveries = [](bool has_continuous_clocks) {
+    DeliveryModel model({.node_count = 8,
+                         .mounts_per_node = 8,
+                         .threads_per_mount = 2,
+                         .round_trip_us = 2000,
+                         .array_packet_us = 128,
+                         .array_byte_ns = 24,
+                         .request_us = 50,
+                         .has_one_cpu = true,
+                         .path_depth = 3,
+                         .host_part = DeliveryModel::HostPart::kOfNode,
+                         .has_continuous_clocks = has_continuous_clocks});
+    model.run_deliveries(2s);
+    const size_t delivery_count = model.run_deliveries(1s).size();
+    model.stop_and_verify();
+    return delivery_count;
+  };
+  EXPECT_GT(count_deliveries(false), count_deliveries(true) * 6 / 10);
+}
+
 TEST_F(DeliveryModelTest, PollersOfTheDirectoryTimeDoNotDelayWriters) {
   const auto count_deliveries = [](uint32_t poller_count) {
     DeliveryModel model({.node_count = 16, .round_trip_us = 1000, .poller_count = poller_count});

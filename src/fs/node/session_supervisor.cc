@@ -420,6 +420,8 @@ Task<Status> SessionSupervisor::open_session(Registration admission) {
   node_.options.journal.own_previous_id = previous_tail_ ? previous_tail_->journal_id : 0;
   session.journal = CO_TRY(
       co_await Journal::open(*session.device, node_.superblock, slot, node_.options.journal));
+  session.confirmation_batcher =
+      std::make_unique<ConfirmationBatcher>(*session.device, *session.journal);
   node_.file_lock_history.record_journal_id(session.journal->get_id());
   session.slot_allocator_guard = co_await session.locks->acquire(
       SlotAllocator::get_resource(node_.superblock, slot), LockMode::kExclusive);

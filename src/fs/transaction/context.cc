@@ -1,7 +1,6 @@
 #include "fs/transaction/context.h"
 
 #include "base/planted_bug.h"
-#include "fs/buffer/block_io.h"
 #include "fs/transaction/wait_latencies.h"
 
 namespace tandemfs {
@@ -18,9 +17,7 @@ Task<> TransactionContext::confirm_admission() const {
       is_bug_planted(PlantedBug::kSkipAdmissionConfirmation)) {
     co_return;
   }
-  if (!co_await device->confirm_registration()) {
-    co_await wait_for_cancellation();
-  }
+  co_await confirmation_batcher->confirm_registration();
   ping_wait_latency.record(get_time() - start_time);
   node.membership->record_ping_wait(start_time);
 }

@@ -4,6 +4,7 @@
 #include "fs/reservation/slot_allocator.h"
 #include "fs/transaction/change_sequences.h"
 #include "fs/transaction/reference_table.h"
+#include "journal/confirmation_batcher.h"
 #include "membership/membership_client.h"
 
 namespace tandemfs {
@@ -42,7 +43,7 @@ struct NodeContext {
 
 struct TransactionContext : BufferContext {
   // Returns only if no lock of this session had been reassigned when the call started. Without a
-  // trusted lease it pings: a reassignment follows a fence or a restart of the block server.
+  // trusted lease it asks the block server: a reassignment follows a fence or a restart of that.
   Task<> confirm_admission() const;
   // If so, confirm_admission would return at once.
   bool is_lease_trusted() const { return get_time() < node.membership->get_trusted_lease_end(); }
@@ -56,6 +57,7 @@ struct TransactionContext : BufferContext {
   virtual Task<> query_size_subscribers(InodeId inode) = 0;
 
   NodeContext& node;
+  std::unique_ptr<ConfirmationBatcher> confirmation_batcher;  // Exists as long as the journal.
   LockGuard slot_allocator_guard;
   std::unique_ptr<SlotAllocator> slot_allocator;
   // The changes of names that no caller may see before they are durable.

@@ -324,9 +324,7 @@ Task<> DeliveryModel::deliver_messages(FileSystem& file_system, Mount& mount) {
     InodeId file;
     if (options_.path_depth > 0) {
       RecordId record;
-      file = (co_await file_system.begin_create({}, temporary, name, 0644, record))
-                 .value()
-                 .id;
+      file = (co_await file_system.begin_create({}, temporary, name, 0644, record)).value().id;
       mutex.unlock();
       co_await wait_for_kernel(file_system);
       const bool is_created = (co_await file_system.wait_for_record(record)).value();

@@ -1,5 +1,6 @@
 add_test_program(block tandemfs_block tandemfs_simulator)
 if(TANDEMFS_PLANTED_BUGS)
   add_test(NAME planted.Preemption COMMAND block_test --gtest_filter=PreemptionTest.*)
-  set_tests_properties(planted.Preemption PROPERTIES LABELS planted TIMEOUT 900)
+  add_test(NAME planted.Ownership COMMAND block_test --gtest_filter=ReplacedServerTest.*)
+  set_tests_properties(planted.Preemption planted.Ownership PROPERTIES LABELS planted TIMEOUT 900)
 endif()

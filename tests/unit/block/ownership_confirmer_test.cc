@@ -1,5 +1,6 @@
 #include "block/ownership_confirmer.h"
 
+#include "base/planted_bug.h"
 #include "protocol_fixture.h"
 
 namespace tandemfs {
@@ -49,6 +50,57 @@ TEST_F(OwnershipConfirmerTest, FailedCheckAffectsNoLaterCall) {
   is_owner = true;
   EXPECT_TRUE(run(confirmer.confirm_ownership()));
 }
+
+// The server's lease stays valid, as if its clock had been stopped during the takeover.
+class ReplacedServerTest : public OwnershipConfirmerTest {
+ protected:
+  ~ReplacedServerTest() override { simulator.kill_all_processes(); }
+
+  Task<> serve_with_confirmer() {
+    const auto server = require_value(BlockServer::create(disk, fence_store, {}));
+    const auto listener = require_value(server_process->listen(endpoint));
+    HandshakeLimiter limiter(1);
+    co_await server->serve_connection(co_await listener->accept(), disk, limiter, &confirmer);
+  }
+
+  // Returns the requests that succeed after the takeover, of those that need not write the device.
+  std::vector<std::string> list_answered_requests() {
+    server_process->kill();
+    server_process = &simulator.create_process(endpoint.host);
+    server_process->spawn(serve_with_confirmer());
+    simulator.run_for(1ms);
+    const auto client = connect_writer(0);
+    is_owner = false;
+    const WriteSegment release{.length = kBlockBytes, .sectors = kReleasedSectors};
+    const std::map<std::string, std::shared_ptr<std::optional<Status>>> results = {
+        {"ping", start(client->confirm_registration())},
+        {"flush", start(client->flush())},
+        {"plain write", start(client->write(kMebibyte, ones, Durability::kVolatile))},
+        {"durable release",
+         start(client->write_batch({{&release, 1}, {}}, BatchMode::kDurable, Instant::min()))}};
+    simulator.run_for(2 * kTimeout);
+    std::vector<std::string> names;
+    for (const auto& [name, result] : results) {
+      if (result->value().has_value()) {
+        names.push_back(name);
+      }
+    }
+    return names;
+  }
+};
+
+TEST_F(ReplacedServerTest, AnswersNoRequestThatNeedNotWriteTheDevice) {
+  EXPECT_EQ(list_answered_requests(), std::vector<std::string>());
+}
+
+#ifdef TANDEMFS_PLANTED_BUGS
+TEST_F(ReplacedServerTest, DetectsPlantedBug) {
+  planted_bug = PlantedBug::kConfirmByAnyWriteOrFlush;
+  EXPECT_EQ(list_answered_requests(),
+            (std::vector<std::string>{"durable release", "flush", "plain write"}));
+  planted_bug = PlantedBug::kNone;
+}
+#endif
 
 }  // namespace
 }  // namespace tandemfs
