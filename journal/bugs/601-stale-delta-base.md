@@ -32,4 +32,4 @@ The random workloads were not extended. A hint is dropped at its first stale use
 
 **Cost.** A search of the claims, which is usually empty, for each written page. A stale access no longer leaves a page in the cache.
 
-**Not fixed.** A volume that already has such a record still needs `fsck --repair` ([737](737-unreplayable-page-stops-recovery.md)).
+A volume that already has such a record mounts with those pages in quarantine, and needs `fsck --repair` ([737](737-unreplayable-page-stops-recovery.md)).

@@ -1,14 +1,28 @@
-# 737: one damaged page stops the recovery of a whole journal (open)
+# 737: One damaged page stopped the recovery of a whole journal
 
 **Found by** independent testers of storage damage ([491](491-chunk-header-stops-recovery.md)) and of the commit path ([601](601-stale-delta-base.md)).
 
-**Symptom.** After a node's crash, its locks stay held. Calls that need any of them hang, also in unrelated directories, until an offline `fsck --repair` of the whole volume.
+**Symptom.** After a node's crash, its locks stayed held. Calls that needed any of them hung, also in unrelated directories, and after a restart the volume did not mount, until an offline `fsck --repair`.
+That repair moved acknowledged names to `lost+found`.
 
-**Cause.** A replay succeeds or fails as a whole, in `journal/replay_plan.cc`, and a node's locks move only after it has succeeded. It fails in two cases:
+**Cause.** A replay succeeded or failed as a whole, and a node's locks move only after it has succeeded. It failed in two cases:
 
-- A chunk header is corrupt, and the journal has a page of that chunk whose place on the disk is invalid. Without the header, that place may by now be file data.
-- The page on the disk is valid, but older than the base of the journal's delta, as after a lost write.
+- A chunk header was corrupt, and the journal had a page of that chunk whose block may by now be file data.
+- The page on the disk was valid, but not the base of the journal's delta, as after a lost write or bug 601.
 
-Skipping the page would silently undo returned calls. A fix needs a durable mark that makes only this page give EIO, and must keep its records for the repair. It was not tried.
+Two more mistakes were of the same kind. If the page on the disk was corrupt, replay went on and discarded its deltas, with the names in them.
+A node whose only region's emptiest chunk had a corrupt header could allocate nothing of that kind.
 
-**Tests.** Both cases of `BlockedRecoveryTest` are expected failures. A lookup in another directory waits for a simulated minute. It returns the right file as soon as the block is intact again.
+**Fix.** Replay [quarantines](../quarantine.md) such pages, and a repair takes the quarantine as one more journal. A refill passes over a chunk with a corrupt header, and each node returns its reservation when the quarantine grows.
+
+**Tests.** Both cases of `BlockedRecoveryTest` were expected failures, and pass. `DamagedReplayTest` has four kinds of damage, each after a node's crash and after a power loss:
+the volume stays in use through two more crashes, and the repair gives the exact tree, also with a crash at each write of the replay and of the repair. `QuarantineTest` has an older image in another journal, concurrent replays, growth, and a full quarantine.
+`FaultReportTest.QuarantineIsReportedByEveryToolUntilTheRepair` has the real programs.
+
+Four tests of the journal and one of the repair expected the replay to fail. They now expect the quarantine's content, or the page at home.
+
+The tester's script for bug 601 damaged a volume with 502501e2, which then did not recover. This program mounted it, 3 directories gave EIO, and the repair lost no name.
+
+**Cost.** A read of the superblock in each replay. Until the repair, earlier programs refuse the volume, and it can grow a little less.
+
+**Limits.** The recovery still stops if the quarantine is full. A name is lost if no record or page holds it wholly.

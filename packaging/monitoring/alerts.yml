@@ -52,10 +52,10 @@ groups:
           summary: A read has failed its checksum. The node's log names the inode.
       # It lasts until the node's process ends, which a repair requires.
       - alert: TandemfsDamagedMetadata
-        expr: tandemfs_fs_corrupt_pages_total > 0
+        expr: tandemfs_fs_corrupt_pages_total > 0 or tandemfs_volume_quarantine_bytes > 0
         labels: {severity: critical}
         annotations:
-          summary: This node has read a corrupt metadata page. Repair the volume with tandemfs fsck.
+          summary: A metadata page is corrupt or quarantined. Repair the volume with tandemfs fsck.
       - alert: TandemfsSlowRenames
         expr: >-
           histogram_quantile(0.99,

@@ -63,10 +63,8 @@ class BlockClient : public BlockDevice {
   // drained, and returns the slot's next registration. Needs no registration itself.
   virtual Task<Result<Registration>> fence(uint32_t slot) = 0;
 
-  // Atomically replaces `expected` with `replacement`, which have one length and lie within one
-  // aligned 4 KiB block. Returns false, and writes nothing, if the disk holds other bytes.
-  virtual Task<Result<bool>> compare_and_write(uint64_t offset, ByteSpan expected,
-                                               ByteSpan replacement, Durability durability) = 0;
+  Task<Result<bool>> compare_and_write(uint64_t offset, ByteSpan expected, ByteSpan replacement,
+                                       Durability durability) override = 0;
 
   // Returns once the image and its log have stopped changing, for at most `timeout`; see WriteHold.
   virtual Task<Status> hold_writes(Duration timeout) = 0;

@@ -71,4 +71,14 @@ void BlockDevice::post_write(PostedWrite& write) {
   write.tasks_.spawn(run_posted_write(*this, write));
 }
 
+Task<Result<bool>> BlockDevice::compare_and_write(uint64_t offset, ByteSpan expected,
+                                                  ByteSpan replacement, Durability durability) {
+  const Bytes content = CO_TRY(co_await read(offset, expected.size()));
+  if (!std::ranges::equal(content, expected)) {
+    co_return false;
+  }
+  CO_TRY(co_await write(offset, replacement, durability));
+  co_return true;
+}
+
 }  // namespace tandemfs

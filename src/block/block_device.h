@@ -92,6 +92,11 @@ class BlockDevice {
   // reads and rewrites the other sectors.
   virtual Task<Status> write_sectors(uint64_t offset, ByteSpan block, SectorMask sectors,
                                      Durability durability);
+  // Atomically replaces `expected` with `replacement`, which have one length and lie within one
+  // aligned 4 KiB block. Returns false, and writes nothing, if the disk holds other bytes. The
+  // default reads and then writes, which is atomic only on a device with no other writer.
+  virtual Task<Result<bool>> compare_and_write(uint64_t offset, ByteSpan expected,
+                                               ByteSpan replacement, Durability durability);
   // Makes durable every write, from any client, that completed before the call.
   virtual Task<Status> flush() = 0;
   // Deallocates a range, whose content is then unspecified.

@@ -67,6 +67,25 @@ void remove_entry(Bytes& image, size_t items_bytes, const EntryPosition& positio
   image.resize(image.size() - entry_bytes);
 }
 
+std::vector<DirectoryEntry> find_verified_entries(const Superblock& superblock, ByteSpan block) {
+  std::vector<DirectoryEntry> entries;
+  for (; block.size() > kHeaderBytes; block = block.subspan(1)) {
+    if (read_entry_bytes(block.data()) > block.size()) {
+      continue;
+    }
+    const DirectoryEntry entry = DirectoryEntry::decode(block.data());
+    const auto has_hash = [&](NameHashVersion version) {
+      return entry.hash == hash_name(superblock, entry.name, version);
+    };
+    if (!entry.name.empty() && entry.inode_address % kSectorBytes == 0 &&
+        superblock.is_allocatable_range(entry.inode_address, kSectorBytes) &&
+        (has_hash(NameHashVersion::kPlain) || has_hash(NameHashVersion::kHostGroups))) {
+      entries.push_back(entry);
+    }
+  }
+  return entries;
+}
+
 void sort_entries(std::span<DirectoryEntry> entries) {
   std::ranges::sort(entries, [](const DirectoryEntry& left, const DirectoryEntry& right) {
     return left.hash != right.hash ? left.hash < right.hash : left.name < right.name;

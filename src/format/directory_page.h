@@ -104,6 +104,9 @@ void store_entry(Bytes& image, size_t items_bytes, const EntryPosition& position
                  const DirectoryEntry& entry);
 void remove_entry(Bytes& image, size_t items_bytes, const EntryPosition& position);
 
+// Returns each entry at any offset of a damaged `block` whose name has its hash, in any version.
+std::vector<DirectoryEntry> find_verified_entries(const Superblock& superblock, ByteSpan block);
+
 // By hash, and then by name.
 void sort_entries(std::span<DirectoryEntry> entries);
 

@@ -1,5 +1,6 @@
 #include "format/page_delta.h"
 
+#include <bitset>
 #include <utility>
 
 namespace tandemfs {
@@ -52,6 +53,13 @@ bool visit_ranges(ByteSpan delta, const Visitor& visit) {
   return true;
 }
 
+void seal_delta(std::span<uint8_t> delta, PageHeader header, uint64_t volume_id) {
+  header.image_bytes = static_cast<uint16_t>(delta.size());
+  std::memcpy(delta.data(), &header, sizeof(header));
+  header.checksum = compute_page_checksum(delta, volume_id);
+  std::memcpy(delta.data(), &header.checksum, sizeof(header.checksum));
+}
+
 }  // namespace
 
 bool can_encode_delta(ByteSpan base, ByteSpan image) {
@@ -94,12 +102,8 @@ uint8_t append_delta(ByteSpan base, ByteSpan image, uint64_t volume_id, Bytes& o
     sectors |= get_sectors(image.size(), base.size());
   }
 
-  const std::span delta = std::span(output).subspan(start);
-  header.image_bytes = static_cast<uint16_t>(delta.size());
   header.delta_result_bytes = image.size();
-  std::memcpy(delta.data(), &header, sizeof(header));
-  header.checksum = compute_page_checksum(delta, volume_id);
-  std::memcpy(delta.data(), &header.checksum, sizeof(header.checksum));
+  seal_delta(std::span(output).subspan(start), header, volume_id);
   return sectors;
 }
 
@@ -122,6 +126,37 @@ void apply_delta(ByteSpan delta, std::span<uint8_t, kBlockBytes> page) {
     std::ranges::copy(bytes, page.subspan(offset).begin());
   });
   std::ranges::fill(page.subspan(header.image_bytes), 0);
+}
+
+Bytes merge_deltas(std::span<const ByteSpan> deltas, uint64_t volume_id) {
+  std::array<uint8_t, kBlockBytes> page{};
+  std::bitset<kBlockBytes> is_assigned;
+  for (const ByteSpan delta : deltas) {
+    apply_delta(delta, page);
+    visit_ranges(delta, [&](size_t offset, ByteSpan bytes) {
+      for (size_t index = offset; index < offset + bytes.size(); ++index) {
+        is_assigned.set(index);
+      }
+    });
+  }
+  const PageHeader header = get_page_header(deltas.back());
+  Bytes merged;
+  append_struct(merged, header);
+  append_struct(merged, DeltaFields{get_base_version(deltas.front()),
+                                    get_fields(deltas.back()).result_checksum});
+  for (size_t end = 0; end < header.delta_result_bytes; ++end) {
+    const size_t begin = end;
+    while (end < header.delta_result_bytes && is_assigned[end]) {
+      ++end;
+    }
+    if (end > begin) {
+      append_struct(merged,
+                    DeltaRange{static_cast<uint16_t>(begin), static_cast<uint16_t>(end - begin)});
+      append_bytes(merged, ByteSpan(page).subspan(begin, end - begin));
+    }
+  }
+  seal_delta(merged, header, volume_id);
+  return merged;
 }
 
 }  // namespace tandemfs

@@ -39,5 +39,7 @@ bool is_valid_delta(ByteSpan delta);
 // These require a valid delta.
 uint64_t get_base_version(ByteSpan delta);
 void apply_delta(ByteSpan delta, std::span<uint8_t, kBlockBytes> page);
+// Returns one delta with the effect of the nonempty sequence `deltas`. It can exceed a block.
+Bytes merge_deltas(std::span<const ByteSpan> deltas, uint64_t volume_id);
 
 }  // namespace tandemfs

@@ -38,11 +38,13 @@ inline constexpr uint64_t kFeatureUncountedSubdirectories = 8;
 inline constexpr uint64_t kFeatureTruncationEntries = 16;
 // An inode or an extent node may be packed. See format/extent.h.
 inline constexpr uint64_t kFeaturePackedExtents = 32;
+// The space between the region table's capacity and the chunks is a quarantine; see quarantine.h.
+inline constexpr uint64_t kFeatureQuarantine = 0x80;
 // The slots fill the space up to the region table, and each ends with a part of the LogArea.
 inline constexpr uint64_t kFeatureLogArea = 0x100;
-inline constexpr uint64_t kKnownFeatures = kFeatureLogArea | kFeaturePackedExtents | kFeatureTruncationEntries |
-                                           kFeatureUncountedSubdirectories | kFeatureGrown |
-                                           kFeatureXattrs | kFeatureUnwrittenExtents;
+inline constexpr uint64_t kKnownFeatures =
+    kFeatureLogArea | kFeatureQuarantine | kFeaturePackedExtents | kFeatureTruncationEntries |
+    kFeatureUncountedSubdirectories | kFeatureGrown | kFeatureXattrs | kFeatureUnwrittenExtents;
 // Set while the volume is inconsistent because of a repair in progress.
 inline constexpr uint64_t kFeatureRepairPending = uint64_t{1} << 63;
 

@@ -4,6 +4,7 @@
 #include "fsck/overlay_device.h"
 #include "fsck/slot_check.h"
 #include "journal/journal_area.h"
+#include "journal/quarantine.h"
 #include "journal/replay.h"
 
 namespace tandemfs {
@@ -29,6 +30,16 @@ Task<> check_journals(CheckContext& context) {
   }
 }
 
+// Includes what the replay in memory has added.
+Task<Status> check_quarantine(CheckContext& context) {
+  const Superblock superblock = CO_TRY(co_await read_superblock(context.device));
+  if (has_quarantine(superblock)) {
+    const auto pages = CO_TRY(co_await read_quarantine(context.device, superblock));
+    context.add_error("{}", describe_quarantine(pages));
+  }
+  co_return Status();
+}
+
 Task<Result<FsckReport>> run_checks(BlockDevice& device, ProgressCallback on_progress,
                                     std::span<const uint64_t> unnamed_addresses,
                                     bool verifies_data) {
@@ -37,6 +48,7 @@ Task<Result<FsckReport>> run_checks(BlockDevice& device, ProgressCallback on_pro
   CheckContext context{overlay, superblock, std::move(on_progress), unnamed_addresses,
                        verifies_data};
   co_await check_journals(context);
+  CO_TRY(co_await check_quarantine(context));
 
   SpaceMap space(context);
   CO_TRY(co_await space.load());

@@ -47,21 +47,25 @@ const Change& PageHistory::find_first_change_after(uint64_t version) const {
              : *std::ranges::upper_bound(deltas_, version, {}, &Change::get_version);
 }
 
-Change PageHistory::rebuild_last_image(ByteSpan disk_page, uint64_t volume_id) const {
-  if (deltas_.empty()) {
-    return image_;
-  }
+std::span<const Change> PageHistory::get_last_deltas() const {
   size_t first_index = deltas_.size() - 1;
   while (first_index > 0 &&
          (get_base_version(*deltas_[first_index].bytes) == deltas_[first_index - 1].get_version() ||
           is_bug_planted(PlantedBug::kApplyDeltasAcrossGap))) {
     --first_index;
   }
-  gap_count.add(first_index > 0 ? 1 : 0);
+  return std::span(deltas_).subspan(first_index);
+}
+
+Change PageHistory::rebuild_last_image(ByteSpan disk_page, uint64_t volume_id) const {
+  if (deltas_.empty()) {
+    return image_;
+  }
+  const std::span<const Change> deltas = get_last_deltas();
+  gap_count.add(deltas.size() < deltas_.size() ? 1 : 0);
   const bool follows_image =
-      image_.bytes && get_base_version(*deltas_[first_index].bytes) == image_.get_version();
-  return apply_deltas(follows_image ? ByteSpan(*image_.bytes) : disk_page,
-                      std::span(deltas_).subspan(first_index), volume_id);
+      image_.bytes && get_base_version(*deltas.front().bytes) == image_.get_version();
+  return apply_deltas(follows_image ? ByteSpan(*image_.bytes) : disk_page, deltas, volume_id);
 }
 
 Change PageHistory::salvage_image(ByteSpan disk_image, uint64_t volume_id) const {
@@ -76,6 +80,29 @@ Change PageHistory::salvage_image(ByteSpan disk_image, uint64_t volume_id) const
     }
   }
   return latest;
+}
+
+Bytes PageHistory::merge_last_deltas(uint64_t volume_id) const {
+  std::vector<ByteSpan> deltas;
+  for (const Change& delta : get_last_deltas()) {
+    deltas.emplace_back(*delta.bytes);
+  }
+  const Bytes merged = merge_deltas(deltas, volume_id);
+  // Deltas that assign a whole block need no base, so only malformed ones are that long.
+  return merged.size() <= kBlockBytes ? merged : Bytes(deltas.back().begin(), deltas.back().end());
+}
+
+void PageHistory::visit_states(ByteSpan disk_page,
+                               const std::function<void(ByteSpan block)>& visit) const {
+  std::array<uint8_t, kBlockBytes> block{};
+  std::ranges::copy(image_.bytes ? ByteSpan(*image_.bytes) : disk_page, block.begin());
+  if (image_.bytes) {
+    visit(block);
+  }
+  for (const Change& delta : deltas_) {
+    apply_delta(*delta.bytes, block);
+    visit(block);
+  }
 }
 
 }  // namespace tandemfs

@@ -6,6 +6,8 @@
 // every sector of the page is durable at its version or a later one. Nothing before the last gap is
 // therefore needed, and the deltas after it apply to whatever the disk holds (page_delta.h).
 
+#include <functional>
+
 #include "format/page_delta.h"
 
 namespace tandemfs {
@@ -41,8 +43,15 @@ class PageHistory {
   // For a repair: the latest image that does not depend on a lost change, if it is newer than
   // `disk_image`, which is empty if the page is invalid.
   Change salvage_image(ByteSpan disk_image, uint64_t volume_id) const;
+  // Returns one delta with the effect of those after the last gap. Requires a delta.
+  Bytes merge_last_deltas(uint64_t volume_id) const;
+  // Calls `visit` with the block after each change, which is applied whatever its base.
+  void visit_states(ByteSpan disk_page, const std::function<void(ByteSpan block)>& visit) const;
 
  private:
+  // The deltas after the last gap. Requires a delta.
+  std::span<const Change> get_last_deltas() const;
+
   Change image_;
   std::vector<Change> deltas_;  // Newer than image_, by version.
 };

@@ -1,8 +1,9 @@
 // Replay has four steps, and each covers all journals before the next starts:
 //
 //   1. Flush, and summarize the records of every open journal.
-//   2. Compare the summaries with the disk, and select what to write (replay_plan.h).
-//   3. State the records in the headers, read the selected ones again, write their data and then
+//   2. Compare the summaries with the disk, and select what to write (replay_plan.h). Quarantine
+//      what cannot be written.
+//   3. Read the selected records again, state all in the headers, write their data and then
 //      their pages, and flush.
 //   4. Close the journals.
 //
@@ -19,6 +20,7 @@
 
 #include "base/counter.h"
 #include "journal/batch_io.h"
+#include "journal/quarantine.h"
 #include "journal/record_reader.h"
 #include "journal/replay_plan.h"
 #include "journal/stale_header.h"
@@ -145,22 +147,14 @@ Task<Status> scan_journal(OpenJournal& journal, ReplayPlan& plan) {
   }
 }
 
-Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal, const ReplayPlan& plan,
-                           const ReplayPlan::Selection& selection) {
+Task<Status> read_selected_writes(const OpenJournal& journal, const ReplayPlan& plan,
+                                  const ReplayPlan::Selection& selection, SelectedWrites& writes) {
   const uint32_t slot = journal.area.get_slot();
   auto selected = selection.lower_bound({slot, 0});
   const auto selected_end = selection.lower_bound({slot + 1, 0});
   if (selected == selected_end) {
     co_return Status();
   }
-  // A crash may have left only one copy of a last record. Once a part of it is at home, damage to
-  // that copy must not pass for the end of the journal.
-  JournalHeader header = journal.header;
-  header.durable_sequence = journal.get_end_sequence() - 1;
-  if (header.durable_sequence > journal.header.durable_sequence) {
-    CO_TRY(co_await journal.area.write_header(header));
-  }
-  SelectedWrites writes;
   RecordReader reader(journal.area, journal.get_cursor(selected->first.sequence));
   while (selected != selected_end) {
     const uint64_t sequence = reader.get_cursor().start_sequence;
@@ -174,6 +168,38 @@ Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal, cons
       plan.collect_writes(*body, selected->second, writes);
       ++selected;
     }
+  }
+  co_return Status();
+}
+
+Task<Status> quarantine_unreplayable_pages(BlockDevice& device,
+                                           std::span<const OpenJournal> journals,
+                                           const ReplayPlan& plan) {
+  const ReplayPlan::Selection selection = CO_TRY(co_await plan.select_unreplayable_blocks(device));
+  SelectedWrites writes;
+  for (const OpenJournal& journal : journals) {
+    CO_TRY(co_await read_selected_writes(journal, plan, selection, writes));
+  }
+  auto pages = CO_TRY(co_await plan.collect_unreplayable_pages(device, writes.blocks));
+  if (pages.empty()) {
+    co_return Status();
+  }
+  co_return co_await quarantine_pages(device, std::move(pages));
+}
+
+Task<Status> apply_journal(BlockDevice& device, const OpenJournal& journal, const ReplayPlan& plan,
+                           const ReplayPlan::Selection& selection) {
+  SelectedWrites writes;
+  CO_TRY(co_await read_selected_writes(journal, plan, selection, writes));
+  if (writes.blocks.empty() && writes.pages.empty()) {
+    co_return Status();
+  }
+  // A crash may have left only one copy of a last record. Once a part of it is at home, damage to
+  // that copy must not pass for the end of the journal.
+  JournalHeader header = journal.header;
+  header.durable_sequence = journal.get_end_sequence() - 1;
+  if (header.durable_sequence > journal.header.durable_sequence) {
+    CO_TRY(co_await journal.area.write_header(header));
   }
   written_block_count.add(writes.blocks.size());
   written_page_count.add(writes.pages.size());
@@ -190,27 +216,6 @@ Task<Status> close_journal(const OpenJournal& journal) {
 }
 
 }  // namespace
-
-Task<Result<Superblock>> read_superblock(BlockDevice& device) {
-  Bytes sector;
-  if (device.get_size() >= kSectorBytes) {
-    sector = CO_TRY(co_await device.read(0, kSectorBytes));
-  }
-  CO_TRY(co_await device.extend(0));  // The volume may have grown since the size was last read.
-  co_return decode_superblock(sector, device.get_size());
-}
-
-Task<Result<SuperblockCopy>> read_superblock_copy(BlockDevice& device, Superblock superblock) {
-  for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
-    const uint64_t address = get_superblock_copy_address(superblock, slot);
-    const Bytes sector = CO_TRY(co_await device.read(address, kSectorBytes));
-    const auto copy = decode_superblock_copy(sector, address);
-    if (copy && copy->superblock.volume_id == superblock.volume_id) {
-      co_return *copy;
-    }
-  }
-  co_return SuperblockCopy();
-}
 
 Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) {
   const auto log_progress = [start = get_time()](std::string_view step) {
@@ -231,6 +236,7 @@ Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) 
   CO_TRY(co_await run_concurrently(journals.size(), kJournalConcurrency, scan));
   log_progress("read the records");
   const ReplayPlan::Selection selection = CO_TRY(co_await plan.select_writes(device));
+  CO_TRY(co_await quarantine_unreplayable_pages(device, journals, plan));
   log_progress("selected the writes");
 
   const auto apply = [&](size_t index) {

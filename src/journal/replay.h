@@ -2,20 +2,14 @@
 
 #include <optional>
 
-#include "block/block_device.h"
-#include "format/superblock_copy.h"
+#include "journal/superblock_io.h"
 
 namespace tandemfs {
 
-// Reads and validates the superblock.
-Task<Result<Superblock>> read_superblock(BlockDevice& device);
-
-// Returns the first intact copy, or one with chunk_count 0 if there is none.
-Task<Result<SuperblockCopy>> read_superblock_copy(BlockDevice& device, Superblock superblock);
-
 // Replays the journal of the fenced node `slot` while other nodes run, or all journals, with no
 // node running, if `slot` is nullopt. On success the result is durable and the journals are
-// closed. May be interrupted at any point and repeated. The rules are in journal/recovery.md.
+// closed. What cannot be written home is quarantined. May be interrupted at any point and repeated.
+// The rules are in journal/recovery.md.
 Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot);
 
 // Moves the start of the journal of `slot` past the records whose updates are durably at home, as a

@@ -12,6 +12,9 @@
 #include "format/inode_pages.h"
 #include "format/page_address.h"
 #include "journal/batch_io.h"
+#include "journal/quarantine.h"
+#include "journal/recorded_names.h"
+#include "journal/superblock_io.h"
 
 namespace tandemfs {
 namespace {
@@ -81,44 +84,134 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_writes(BlockDevice& devic
   // records the conversion was at home before, and the later read sees it.
   CO_TRY(co_await read_disk_pages(device, std::move(page_addresses)));
   CO_TRY(co_await read_disk_pages(device, std::move(header_addresses)));
+  // Likewise, a concurrent replay quarantines a page before it invalidates it.
+  if (!tolerates_damage_) {
+    const Superblock superblock = CO_TRY(co_await read_superblock(device));
+    const auto quarantine = CO_TRY(co_await read_quarantine(device, superblock));
+    for (const QuarantinedPage& quarantined : quarantine) {
+      if (const auto page = pages_.find(quarantined.address); page != pages_.end()) {
+        uint64_t& version = page->second.quarantined_version;
+        version = std::max(version, quarantined.version);
+      }
+    }
+  }
 
   Selection selection;
   std::set<uint64_t> corrupt_header_addresses;
-  for (const auto& [address, page] : pages_) {
+  for (auto& [address, page] : pages_) {
     if (!tolerates_damage_ && get_required_chunk_kind(page.journal.type) &&
         !layouts_.contains(get_header_address(address))) {
-      if (needs_chunk_header(page)) {
-        co_return make_error(
-            EIO, fmt::format("the chunk header at {:#x} is corrupt, and a journal holds pages of "
-                             "that chunk",
-                             get_header_address(address)));
-      }
       corrupt_header_addresses.insert(get_header_address(address));
     }
-    if (!is_page_needed(address, page)) {
-      continue;
-    }
-    if (page.rebuilt.bytes) {
+    page.is_unreplayable = is_unreplayable(address, page);
+    if (!page.is_unreplayable && page.rebuilt.bytes && is_page_needed(address, page)) {
       invalid_page_count.add(page.disk.version == 0 ? 1 : 0);
       selection[page.rebuilt.record].push_back(address);
-    } else if (page.disk.version == 0) {
-      // It stays invalid, so only its readers fail.
-      spdlog::error("corrupt metadata page at offset {0} ({0:#x}); run tandemfs fsck", address);
-    } else if (!tolerates_damage_) {
-      co_return make_error(
-          EIO, fmt::format("the page at {:#x} has version {}, and the journals lack a change "
-                           "between that and version {}",
-                           address, page.disk.version, page.journal.version));
     }
   }
   for (const uint64_t address : corrupt_header_addresses) {
     spdlog::error("corrupt chunk header at offset {0} ({0:#x}); run tandemfs fsck", address);
   }
-  CO_TRY(co_await select_blocks(device, &ReplayPlan::is_block_needed, selection));
+  // After a loss of writes, no inode proves that its blocks are at home, although most are.
+  CO_TRY(co_await select_blocks(device, &ReplayPlan::is_block_needed, !is_live_, selection));
   for (auto& [record, addresses] : selection) {
     std::ranges::sort(addresses);
   }
   co_return selection;
+}
+
+Task<Result<ReplayPlan::Selection>> ReplayPlan::select_unreplayable_blocks(
+    BlockDevice& device) const {
+  Selection selection;
+  CO_TRY(co_await select_blocks(device, &ReplayPlan::is_block_unreplayable, true, selection));
+  co_return selection;
+}
+
+Task<Result<std::vector<QuarantinedPage>>> ReplayPlan::collect_unreplayable_pages(
+    BlockDevice& device, std::span<const DiskWrite> blocks) const {
+  std::map<uint64_t, BlockDescriptor> descriptors;
+  for (const BlockState& block : blocks_) {
+    if (is_block_unreplayable(block)) {
+      descriptors[block.address] = block;
+    }
+  }
+  std::map<uint64_t, std::vector<QuarantinedBlock>> blocks_by_inode;
+  for (const DiskWrite& block : blocks) {
+    const BlockDescriptor& descriptor = descriptors.at(block.address);
+    blocks_by_inode[descriptor.inode_address].push_back(
+        {descriptor, {block.content->begin(), block.content->end()}});
+  }
+  const std::map<uint64_t, Bytes> disk_pages = CO_TRY(co_await read_quarantine_sources(device));
+  std::multimap<uint64_t, uint64_t> directory_pages;  // By the address of their directory.
+  for (const auto& [address, disk_page] : disk_pages) {
+    if (const PageState& page = pages_.at(address); page.journal.type == PageType::kDirectory) {
+      directory_pages.emplace(infer_directory_fields(page.history, disk_page).inode_address,
+                              address);
+    }
+  }
+  std::vector<QuarantinedPage> pages;
+  for (const auto& [address, disk_page] : disk_pages) {
+    const PageState& state = pages_.at(address);
+    if (!state.is_unreplayable) {
+      continue;
+    }
+    QuarantinedPage page{{address, state.journal.version},
+                         summarize_changes(address, disk_page),
+                         std::move(blocks_by_inode[address])};
+    if (state.journal.type == PageType::kDirectory && !state.rebuilt.bytes) {
+      const DirectoryFields fields = infer_directory_fields(state.history, disk_page);
+      page.directory_address = fields.inode_address;
+      page.directory_generation = fields.inode_generation;
+      const auto [first, end] = directory_pages.equal_range(fields.inode_address);
+      for (const auto& [directory_address, source] : std::ranges::subrange(first, end)) {
+        // The page's own hash range may be corrupt.
+        const DirectoryFields owner{fields.inode_address, fields.inode_generation};
+        collect_recorded_names(superblock_, source == address ? owner : fields,
+                               pages_.at(source).history, disk_pages.at(source), page.names);
+      }
+      sort_recorded_names(page.names);
+    }
+    pages.push_back(std::move(page));
+  }
+  co_return pages;
+}
+
+Task<Result<std::map<uint64_t, Bytes>>> ReplayPlan::read_quarantine_sources(
+    BlockDevice& device) const {
+  const bool needs_names = std::ranges::any_of(pages_, [](const auto& entry) {
+    const PageState& page = entry.second;
+    return page.is_unreplayable && page.journal.type == PageType::kDirectory && !page.rebuilt.bytes;
+  });
+  std::vector<DiskRange> ranges;
+  for (const auto& [address, page] : pages_) {
+    if (page.is_unreplayable || (needs_names && page.journal.type == PageType::kDirectory)) {
+      ranges.push_back({address, get_page_bytes(page.journal.type)});
+    }
+  }
+  std::ranges::sort(ranges, {}, &DiskRange::address);
+  std::map<uint64_t, Bytes> disk_pages;
+  CO_TRY(co_await read_ranges(device, ranges, [&](size_t index, ByteSpan content) {
+    disk_pages[ranges[index].address].assign(content.begin(), content.end());
+  }));
+  co_return disk_pages;
+}
+
+std::vector<Bytes> ReplayPlan::summarize_changes(uint64_t address, ByteSpan disk_page) const {
+  const PageState& page = pages_.at(address);
+  if (page.rebuilt.bytes) {
+    return {Bytes(page.rebuilt.bytes->begin(), page.rebuilt.bytes->end())};
+  }
+  const ByteSpan disk_image =
+      extract_image(disk_page, address, superblock_.volume_id).value_or(ByteSpan());
+  const PageHistory::Change salvaged =
+      page.history.salvage_image(disk_image, superblock_.volume_id);
+  std::vector<Bytes> changes;
+  if (const ByteSpan image = salvaged.bytes ? ByteSpan(*salvaged.bytes) : disk_image;
+      !image.empty()) {
+    changes.emplace_back(image.begin(), image.end());
+  }
+  changes.push_back(page.history.merge_last_deltas(superblock_.volume_id));
+  return changes;
 }
 
 std::vector<ExcludedUpdate> ReplayPlan::list_excluded_updates() const {
@@ -158,21 +251,20 @@ Task<Result<ReplayPlan::Selection>> ReplayPlan::select_missing_updates(BlockDevi
       selection[page.history.find_first_change_after(page.disk.version).record].push_back(address);
     }
   }
-  CO_TRY(co_await select_blocks(device, &ReplayPlan::has_current_epoch, selection));
+  CO_TRY(co_await select_blocks(device, &ReplayPlan::has_current_epoch, !is_live_, selection));
   co_return selection;
 }
 
 Task<Status> ReplayPlan::select_blocks(BlockDevice& device,
                                        bool (ReplayPlan::*is_candidate)(const BlockState&) const,
-                                       Selection& selection) const {
+                                       bool compares_content, Selection& selection) const {
   std::map<uint64_t, const BlockState*> last_blocks;
   for (const BlockState& block : blocks_) {
     if ((this->*is_candidate)(block)) {
       last_blocks[block.address] = &block;
     }
   }
-  // After a loss of writes, no inode proves that its blocks are at home, although most are.
-  if (!is_live_) {
+  if (compares_content) {
     std::vector<DiskRange> ranges;
     ranges.reserve(last_blocks.size());
     for (const auto& [address, block] : last_blocks) {
@@ -241,7 +333,7 @@ void ReplayPlan::compare_with_disk(uint64_t address, ByteSpan disk_page) {
   if (page.journal.version > page.disk.version ||
       is_bug_planted(PlantedBug::kReplayIgnoresVersion)) {
     page.rebuilt = page.history.rebuild_last_image(disk_page, superblock_.volume_id);
-    if (!page.rebuilt.bytes && tolerates_damage_) {
+    if (!page.rebuilt.bytes && tolerates_damage_ && page.journal.type != PageType::kDirectory) {
       page.rebuilt =
           page.history.salvage_image(disk_image.value_or(ByteSpan()), superblock_.volume_id);
     }
@@ -255,12 +347,15 @@ void ReplayPlan::compare_with_disk(uint64_t address, ByteSpan disk_page) {
   }
 }
 
-// While other nodes run, a valid and older page on the disk proves that the image never went home,
-// so its unit has not been freed. An invalid one may be file data. After a loss of writes, any
-// write of the page, or of an inode's data, could replace what a later user has stored.
+// An invalid page on the disk may be file data. While other nodes run, a valid and older one proves
+// that the image never went home, so its unit has not been freed. After a loss of writes, a free's
+// tombstone is either in a journal or durably at home, so any other final image proves the same. A
+// tombstone could replace a sector of what a later user has stored.
 bool ReplayPlan::needs_chunk_header(const PageState& page) const {
-  return is_live_ ? page.disk.version == 0
-                  : page.journal.version > page.disk.version || page.disk.data_epoch != 0;
+  const bool is_tombstone =
+      page.journal.type == PageType::kFreedInode || page.journal.type == PageType::kFreedPage;
+  return page.disk.version == 0 ||
+         (!is_live_ && is_tombstone && page.journal.version > page.disk.version);
 }
 
 bool ReplayPlan::is_in_current_use(uint64_t address, const PageState& page) const {
@@ -271,7 +366,7 @@ bool ReplayPlan::is_in_current_use(uint64_t address, const PageState& page) cons
   }
   const auto found = layouts_.find(get_header_address(address));
   if (found == layouts_.end()) {
-    return is_live_ && !needs_chunk_header(page);
+    return !tolerates_damage_ && !needs_chunk_header(page);
   }
   const ChunkLayout& layout = found->second;
   const bool is_above_floor = image.version > layout.version_floor;
@@ -291,6 +386,20 @@ bool ReplayPlan::is_in_current_use(uint64_t address, const PageState& page) cons
   return is_current;
 }
 
+bool ReplayPlan::is_unreplayable(uint64_t address, const PageState& page) const {
+  const bool is_incomplete = page.journal.version > page.disk.version && !page.rebuilt.bytes;
+  const bool lacks_header =
+      get_required_chunk_kind(page.journal.type) && !layouts_.contains(get_header_address(address));
+  if (tolerates_damage_) {
+    return is_incomplete && page.journal.type == PageType::kDirectory &&
+           (lacks_header || is_in_current_use(address, page));
+  }
+  // An image that is older than the quarantined one would make the page readable again.
+  return (lacks_header && needs_chunk_header(page)) ||
+         ((is_incomplete || page.journal.version <= page.quarantined_version) &&
+          is_page_needed(address, page));
+}
+
 bool ReplayPlan::is_page_needed(uint64_t address, const PageState& page) const {
   const uint64_t disk_version =
       is_bug_planted(PlantedBug::kReplayIgnoresVersion) ? 0 : page.disk.version;
@@ -303,7 +412,12 @@ bool ReplayPlan::is_block_needed(const BlockState& block) const {
   if (is_live_ && inode.disk.version >= block.inode_version) {
     return false;
   }
-  return has_current_epoch(block) && is_in_current_use(block.inode_address, inode);
+  return !inode.is_unreplayable && has_current_epoch(block) &&
+         is_in_current_use(block.inode_address, inode);
+}
+
+bool ReplayPlan::is_block_unreplayable(const BlockState& block) const {
+  return pages_.at(block.inode_address).is_unreplayable && has_current_epoch(block);
 }
 
 bool ReplayPlan::has_current_epoch(const BlockState& block) const {

@@ -9,7 +9,7 @@
 
 #include "block/block_device.h"
 #include "format/chunk_map.h"
-#include "format/journal_format.h"
+#include "format/quarantine.h"
 #include "journal/batch_io.h"
 #include "journal/page_history.h"
 
@@ -40,8 +40,9 @@ class ReplayPlan {
   // The records of one journal are added in sequence order.
   Status add_record(RecordId record, const RecordBody& body);
 
-  // Makes select_writes exclude the pages of a chunk with a corrupt header, and the deltas that
-  // follow a lost one, instead of failing.
+  // For a repair, which adds the quarantine as records. Only directory pages are then unreplayable:
+  // select_writes excludes the pages of a chunk with a corrupt header, and the deltas of other
+  // pages that follow a lost one.
   void tolerate_damage() { tolerates_damage_ = true; }
 
   // Compares the added records with the disk.
@@ -49,6 +50,11 @@ class ReplayPlan {
   // Adds the writes of the sorted `addresses`, which have been selected from the record `body`.
   void collect_writes(const RecordBody& body, std::span<const uint64_t> addresses,
                       SelectedWrites& writes) const;
+  // These two follow select_writes, and precede the writes. The first selects the blocks of
+  // unreplayable inodes that the disk lacks, and the second takes their writes.
+  Task<Result<Selection>> select_unreplayable_blocks(BlockDevice& device) const;
+  Task<Result<std::vector<QuarantinedPage>>> collect_unreplayable_pages(
+      BlockDevice& device, std::span<const DiskWrite> blocks) const;
   // For a repair, which does not trust the headers. Call it after select_writes. The blocks of one
   // inode are in journal order.
   std::vector<ExcludedUpdate> list_excluded_updates() const;
@@ -70,6 +76,8 @@ class ReplayPlan {
     ImageSummary disk;
     PageHistory history;
     PageHistory::Change rebuilt;  // The image of `journal`, if it is newer and can be rebuilt.
+    uint64_t quarantined_version = 0;
+    bool is_unreplayable = false;  // Neither it nor its data is written.
 
     const ImageSummary& get_final() const {
       return journal.version > disk.version ? journal : disk;
@@ -92,13 +100,19 @@ class ReplayPlan {
   bool needs_chunk_header(const PageState& page) const;
   // Whether the final image of `page` belongs to the current use of its block.
   bool is_in_current_use(uint64_t address, const PageState& page) const;
+  bool is_unreplayable(uint64_t address, const PageState& page) const;
   bool is_page_needed(uint64_t address, const PageState& page) const;
   bool is_block_needed(const BlockState& block) const;
+  bool is_block_unreplayable(const BlockState& block) const;
   bool has_current_epoch(const BlockState& block) const;
-  // Adds the last block of each address among those for which `is_candidate` holds.
+  // Adds the last block of each address among those for which `is_candidate` holds, except those
+  // that the disk has if `compares_content`.
   Task<Status> select_blocks(BlockDevice& device,
                              bool (ReplayPlan::*is_candidate)(const BlockState&) const,
-                             Selection& selection) const;
+                             bool compares_content, Selection& selection) const;
+  // Returns the blocks at home of the unreplayable pages, and of all directory pages if one is.
+  Task<Result<std::map<uint64_t, Bytes>>> read_quarantine_sources(BlockDevice& device) const;
+  std::vector<Bytes> summarize_changes(uint64_t address, ByteSpan disk_page) const;
 
   const Superblock& superblock_;
   bool is_live_;

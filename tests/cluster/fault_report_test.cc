@@ -1,5 +1,10 @@
 // What `status` and the metrics of packaging/monitoring/alerts.yml show during a fault.
 
+#include <fmt/format.h>
+
+#include "format/directory_page.h"
+#include "format/journal_format.h"
+#include "format/page_delta.h"
 #include "known_bugs/fault_fixture.h"
 #include "known_bugs/tcp_proxy.h"
 
@@ -87,6 +92,59 @@ TEST_F(FaultReportTest, LockServerOutlastsABlockServerWithoutTheVolume) {
   terminate_process("block");
   start_daemon("block", {"block-server", get_image_path()});
   EXPECT_EQ(wait_for_result(start_write(get_mount(0) / "file"), 60s), 0);
+}
+
+TEST_F(FaultReportTest, QuarantineIsReportedByEveryToolUntilTheRepair) {
+  const std::string name = "name-that-marks-the-page";
+  std::filesystem::create_directory(get_mount(0) / "directory");
+  write_file(get_mount(0) / "directory" / name, "content");
+  stop_cluster();
+  // An unused slot gets a journal with a delta whose base is newer than the directory's page.
+  const FileDescriptor image = open_file(get_image_path(), O_RDWR);
+  const Superblock superblock =
+      decode_superblock(as_byte_span(read_range(image, 0, kSectorBytes)), UINT64_MAX).value();
+  const uint64_t address = round_down(read_file(get_image_path()).rfind(name), kBlockBytes);
+  const std::string block = read_range(image, address, kBlockBytes);
+  const ByteSpan stored = extract_image(as_byte_span(block), address, superblock.volume_id).value();
+  const uint64_t version = get_page_header(stored).version;
+  DirectoryPage page = DirectoryPage::decode(stored).value();
+  ++page.change_time_ns;
+  Bytes base = page.encode();
+  Bytes result = page.encode();
+  seal_page(base, address, version + 1, superblock.volume_id);
+  seal_page(result, address, version + 2, superblock.volume_id);
+  Bytes delta;
+  append_delta(base, result, superblock.volume_id, delta);
+  constexpr uint32_t kSlot = 1;
+  const JournalHeader header{.journal_id = 1, .state = JournalState::kOpen};
+  write_range(image, superblock.get_journal_header_address(kSlot),
+              as_string_view(encode_journal_header(superblock, kSlot, header)));
+  write_range(image, superblock.get_journal_ring_offset(kSlot),
+              as_string_view(encode_record(header.journal_id, 1, 0, {.images = {delta}})));
+  const std::string report = fmt::format(
+      "the quarantine holds 1 pages that cannot be replayed, the first at {:#x}", address);
+  EXPECT_THAT(run_fsck().output, HasSubstr(report));
+
+  restart_processes();
+  const CommandLine scrub_command = make_tandemfs_command(
+      {"scrub", get_mount(0), "--state-directory", get_directory() / "scrub"});
+  EXPECT_EQ(try_open(get_mount(0) / "directory" / name, O_RDONLY), EIO);
+  write_file(get_mount(0) / "other", "content");
+  EXPECT_THAT(query_status()["problems"].dump(), HasSubstr(report));
+  EXPECT_THAT(run_command(scrub_command).output, HasSubstr("damaged: " + report));
+  EXPECT_TRUE(wait_for_metric("node-0", "tandemfs_volume_quarantine_bytes 512"));
+  stop_cluster();
+  EXPECT_THAT(run_fsck().output, HasSubstr(report));
+
+  const ProcessResult repair =
+      run_command(make_tandemfs_command({"fsck", "--repair", get_image_path()}));
+  EXPECT_EQ(repair.exit_code, 1);
+  EXPECT_THAT(repair.output, HasSubstr(report));
+  restart_processes();
+  EXPECT_EQ(read_file(get_mount(0) / "directory" / name), "content");
+  EXPECT_THAT(query_status()["problems"].dump(), testing::Not(HasSubstr("quarantine")));
+  EXPECT_THAT(run_checked_command(scrub_command).output, HasSubstr(": clean"));
+  EXPECT_TRUE(wait_for_metric("node-0", "tandemfs_volume_quarantine_bytes 0"));
 }
 
 }  // namespace

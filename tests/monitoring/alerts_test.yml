@@ -13,6 +13,7 @@ tests:
       - {series: tandemfs_membership_power_fence_failures_total, values: 3x20}
       - {series: tandemfs_fs_data_checksum_errors_total, values: 0x20}
       - {series: tandemfs_fs_corrupt_pages_total, values: 0x20}
+      - {series: tandemfs_volume_quarantine_bytes, values: 0x20}
       - {series: tandemfs_node_is_admitted, values: 1x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="0.01"}', values: 0+60x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="+Inf"}', values: 0+60x20}
@@ -41,6 +42,15 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{}', value: 11}]
+  - name: a quarantine raises an alert before any page is read
+    interval: 1m
+    input_series:
+      - {series: tandemfs_fs_corrupt_pages_total, values: 0x5}
+      - {series: tandemfs_volume_quarantine_bytes, values: 512x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TandemfsDamagedMetadata"})
+        eval_time: 5m
+        exp_samples: [{labels: '{}', value: 1}]
   - name: processes that cannot be scraped raise the two alerts of an outage
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

@@ -4,6 +4,7 @@
 #include "cli/status/lock_locator.h"
 #include "cli/status/report.h"
 #include "fs/allocation/region_table.h"
+#include "journal/quarantine.h"
 #include "journal/replay.h"
 #include "lock/status.h"
 #include "membership/peer_table.h"
@@ -250,6 +251,10 @@ Task<Status> inspect_volume(Network& network, const ClusterConfig& config, Json&
   report["block_server"] = device->get_endpoint().to_string();
   report["block_server_version"] = device->get_server_version();
   const Superblock superblock = CO_TRY(co_await read_superblock(*device));
+  if (has_quarantine(superblock)) {
+    const auto pages = CO_TRY(co_await read_quarantine(*device, superblock));
+    report["problems"].push_back(describe_quarantine(pages) + "; run tandemfs fsck --repair");
+  }
   const VolumeStatistics space = CO_TRY(co_await read_volume_statistics(*device, superblock));
   report["space"] = {{"total_bytes", space.total_bytes},
                      {"free_bytes", space.free_bytes},

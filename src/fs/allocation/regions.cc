@@ -54,6 +54,14 @@ std::optional<size_t> choose_chunk(const Superblock& superblock, const RegionPag
                                      : std::nullopt;
 }
 
+std::optional<size_t> choose_intact_chunk(const Superblock& superblock, RegionPage page,
+                                          ChunkKind kind, std::span<const size_t> corrupt_indexes) {
+  for (const size_t index : corrupt_indexes) {
+    page.items[index] = {.kind = ChunkKind::kData};  // It counts as full.
+  }
+  return choose_chunk(superblock, page, kind, ChunkChoice::kAny);
+}
+
 enum class ReservationResult : uint8_t { kNoChunk, kConverted, kReserved };
 
 Result<ReservationResult> reserve_or_convert(Transaction& transaction, LockedRegion& region,
@@ -68,10 +76,22 @@ Result<ReservationResult> reserve_or_convert(Transaction& transaction, LockedReg
   const size_t run_count = session.slot_allocator->get_run_capacity(kind);
   // A chunk of an aged volume yields little, and each transaction costs a commit.
   std::bitset<kChunksPerRegion> is_visited;
+  std::vector<size_t> corrupt_indexes;
   while (is_visited.count() < kMaxChunksPerTransaction && unit_count > 0 &&
          runs.size() < run_count) {
+    Result<ChunkMap> prepared = region.prepare_chunk(*index, kind);
+    if (!prepared && is_corruption(prepared.error())) {
+      if (!runs.empty()) {
+        break;
+      }
+      corrupt_indexes.push_back(*index);
+      index = choose_intact_chunk(session.superblock, region.get_page(), kind, corrupt_indexes);
+      if (index && corrupt_indexes.size() < kMaxChunksPerTransaction) {
+        continue;
+      }
+    }
+    ChunkMap map = TRY(std::move(prepared));
     is_visited.set(*index);
-    ChunkMap map = TRY(region.prepare_chunk(*index, kind));
     unit_count -= region.reserve_units(*index, map, kind, unit_count, run_count);
     if (runs.empty()) {
       TRY(region.convert_blocks(*index, map, kind, unit_count));

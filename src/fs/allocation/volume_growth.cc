@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/gauge.h"
 #include "format/chunk_map.h"
+#include "format/quarantine.h"
 #include "format/superblock_copy.h"
 #include "fs/allocation/features.h"
 #include "journal/batch_io.h"
@@ -22,6 +24,7 @@ constexpr Duration kMemberPollInterval = 100ms;
 constexpr Duration kServerTimeout = 2s;
 
 Counter adopted_growth_count("fs.adopted_growths");
+Gauge quarantine_gauge("volume.quarantine_bytes");
 
 uint64_t get_max_chunk_count(const Superblock& superblock) {
   return std::min(superblock.region_table_capacity * kChunksPerRegion,
@@ -71,6 +74,9 @@ class VolumeGrower {
                       "device must be enlarged first, and ext4 limits a file to 16 TiB",
                       device_.get_size(), device_bytes, Error{status.error().code}.to_string()));
     }
+    // A replay may have taken room from the region table. From now on it sees the new size.
+    superblock_ = CO_TRY(co_await read_superblock(device_));
+    CO_TRY(validate_device_size(superblock_, device_bytes));
     const uint64_t chunk_count = get_addressable_chunk_count(superblock_, device_bytes);
     if (is_superblock_stale) {
       CO_TRY(co_await commit_superblock(copy.superblock.chunk_count));
@@ -145,16 +151,13 @@ class VolumeGrower {
 
   // Nodes change the superblock's feature bits concurrently.
   Task<Status> commit_superblock(uint64_t chunk_count) {
-    for (bool is_written = false; !is_written;) {
-      const Bytes sector = CO_TRY(co_await device_.read(0, kSectorBytes));
-      superblock_ = CO_TRY(decode_superblock(sector, device_.get_size()));
-      superblock_.chunk_count = chunk_count;
-      superblock_.format_version = kFormatVersion;  // Of the new region pages.
-      superblock_.required_features |= kFeatureGrown;
-      const Bytes replacement = encode_superblock(superblock_);
-      is_written =
-          CO_TRY(co_await device_.compare_and_write(0, sector, replacement, Durability::kDurable));
-    }
+    const auto edit = [chunk_count](Superblock& superblock) {
+      superblock.chunk_count = chunk_count;
+      superblock.format_version = kFormatVersion;  // Of the new region pages.
+      superblock.required_features |= kFeatureGrown;
+      return Status();
+    };
+    superblock_ = CO_TRY(co_await update_superblock(device_, edit));
     co_return Status();
   }
 
@@ -238,6 +241,11 @@ Task<Status> refresh_geometry(TransactionContext& session) {
   node.superblock.chunk_count = get_addressable_chunk_count(superblock, session.device->get_size());
   node.superblock.required_features |= superblock.required_features & kFeatureGrown;
   node.allocatable_chunk_count = superblock.chunk_count;
+  const uint64_t quarantine_bytes = superblock.chunks_offset - get_quarantine_address(superblock);
+  quarantine_gauge.set(quarantine_bytes);
+  if (std::exchange(node.space_hints.quarantine_bytes, quarantine_bytes) < quarantine_bytes) {
+    node.space_hints.has_quarantine_grown.set();
+  }
   node.membership->report_geometry({node.superblock.chunk_count, node.allocatable_chunk_count});
   co_return Status();
 }

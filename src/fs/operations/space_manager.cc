@@ -65,6 +65,7 @@ SpaceManager::SpaceManager(OperationContext& session, LockGuard space_guard)
   }
   session.release_space_for_shortage =
       std::bind_front(&SlotAllocatorService::release_space_for_shortage, &service_);
+  scope_.spawn(follow_quarantine());
   scope_.spawn(manage_reservation(std::move(space_guard)));
   scope_.spawn(prefetch_inode_locks());
   scope_.spawn(monitor_.follow_nearly_full_volume());
@@ -320,6 +321,18 @@ Task<Instant> SpaceManager::maintain_kind(ChunkKind kind) {
     }
   }
   co_return idle_time;
+}
+
+// The reservation may lie in a chunk with a corrupt header, where each new page would be
+// quarantined after the next crash. The drain drops such runs, and no refill uses that chunk.
+Task<> SpaceManager::follow_quarantine() {
+  Event& has_grown = session_.node.space_hints.has_quarantine_grown;
+  while (co_await has_grown.wait()) {
+    has_grown.reset();
+    for (const ChunkKind kind : kUnitKinds) {
+      co_await service_.release_reservation(kind);
+    }
+  }
 }
 
 Task<> SpaceManager::prefetch_inode_locks() {

@@ -60,6 +60,7 @@ class SpaceManager {
   Task<Instant> maintain_kind(ChunkKind kind);
   bool may_need_maintenance(ChunkKind kind) const;
   void reset_targets();
+  Task<> follow_quarantine();
   Task<> prefetch_inode_locks();
 
   OperationContext& session_;

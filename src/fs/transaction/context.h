@@ -19,6 +19,8 @@ struct SpaceHints {
   Instant expiry_time = Instant::min();
   Event is_nearly_full;
   std::optional<uint64_t> last_found_region;
+  uint64_t quarantine_bytes = 0;
+  Event has_quarantine_grown;  // Since the node last returned its reservation.
 };
 
 // The state of a node that survives the loss of its admission. LocalNode extends it.

@@ -9,6 +9,7 @@
 #include "fsck/online/tree_walk.h"
 #include "journal/batch_io.h"
 #include "journal/journal_area.h"
+#include "journal/quarantine.h"
 
 namespace tandemfs {
 namespace {
@@ -66,6 +67,7 @@ class Scrub {
       CO_TRY(co_await verify_region(superblock_.get_chunk_index(state_.next_address) /
                                     kChunksPerRegion));
     }
+    CO_TRY(co_await verify_superblock());
     co_return co_await verify_names();
   }
 
@@ -100,10 +102,19 @@ class Scrub {
     state_.damaged_structures.insert(fmt::format("{} {:#x} is corrupt", description, address));
   }
 
-  Task<Status> verify_slots() {
-    if (!decode_superblock(CO_TRY(co_await device_.read(0, kSectorBytes)), UINT64_MAX)) {
+  Task<Status> verify_superblock() {
+    const Result<Superblock> superblock =
+        decode_superblock(CO_TRY(co_await device_.read(0, kSectorBytes)), UINT64_MAX);
+    if (!superblock) {
       report_structure("superblock", 0);
+    } else if (has_quarantine(*superblock)) {
+      const auto pages = CO_TRY(co_await read_quarantine(device_, *superblock));
+      state_.damaged_structures.insert(describe_quarantine(pages));
     }
+    co_return Status();
+  }
+
+  Task<Status> verify_slots() {
     std::vector<uint64_t> orphan_page_addresses;
     for (uint32_t slot = 0; slot < superblock_.slot_count; ++slot) {
       if (const auto header = co_await JournalArea(device_, superblock_, slot).read_header();

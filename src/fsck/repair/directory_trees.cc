@@ -112,23 +112,30 @@ Task<Status> DirectoryTrees::salvage_entries(DirectoryTree& tree, PageReference 
   if (context_.extract_valid_image(block, reference.address)) {
     co_return Status();  // It has another owner.
   }
-  // All directories have one hash key, so it does not exclude a misdirected write of another's
-  // page.
-  if (const auto image =
-          extract_image(block, get_page_header(block).address, context_.superblock.volume_id)) {
-    if (const auto misdirected = DirectoryPage::decode(*image);
-        !misdirected || misdirected->inode_address != tree.address) {
-      co_return Status();
+  std::vector<QuarantinedPage>& damaged_pages = context_.damaged_directory_pages;
+  for (QuarantinedPage& page :
+       std::ranges::equal_range(damaged_pages, reference.address, {}, &QuarantinedPage::address)) {
+    page.directory_address = tree.address;
+    page.directory_generation = tree.generation;
+  }
+  // All directories have one hash key, so it excludes neither a misdirected write of another's
+  // page, nor an earlier use of the block that a replay has invalidated.
+  Bytes restored_block = block;
+  invert_page_checksum(restored_block);
+  for (const ByteSpan candidate : {ByteSpan(block), ByteSpan(restored_block)}) {
+    if (const auto image = extract_image(candidate, get_page_header(block).address,
+                                         context_.superblock.volume_id)) {
+      if (const auto page = DirectoryPage::decode(*image);
+          !page || page->inode_address != tree.address) {
+        co_return Status();
+      }
     }
   }
-  DirectoryPage page{{.first_hash = reference.first_hash, .last_hash = reference.last_hash}};
-  const size_t fixed_bytes = DirectoryEntry().get_encoded_bytes();
-  for (ByteSpan rest = block; rest.size() > fixed_bytes; rest = rest.subspan(1)) {
-    const ByteSpan items = rest.first(std::min(rest.size(), fixed_bytes + rest[fixed_bytes - 1]));
-    page.items.assign(items.begin(), items.end());
-    for (const DirectoryEntry& entry : decode_valid_entries(tree, page)) {
-      tree.salvaged_entries.push_back(
-          {entry.hash, std::string(entry.name), 0, entry.type, entry.inode_address});
+  const DirectoryFields range{.first_hash = reference.first_hash, .last_hash = reference.last_hash};
+  for (const DirectoryEntry& entry : find_verified_entries(context_.superblock, block)) {
+    if (range.covers_hash(entry.hash) && is_valid_name(entry.name)) {
+      tree.salvaged_entries.push_back({hash_name(tree, entry.name), std::string(entry.name), 0,
+                                       entry.type, entry.inode_address});
     }
   }
   co_return Status();

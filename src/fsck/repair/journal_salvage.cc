@@ -3,7 +3,9 @@
 #include "format/inode_pages.h"
 #include "fsck/repair/excluded_updates.h"
 #include "journal/batch_io.h"
+#include "journal/quarantine.h"
 #include "journal/record_reader.h"
+#include "journal/recorded_names.h"
 #include "journal/replay_plan.h"
 #include "journal/stale_header.h"
 
@@ -199,15 +201,34 @@ Task<Status> plan_journal(BlockDevice& device, const RepairContext& context, uin
   co_return Status();
 }
 
-Task<Result<SelectedWrites>> read_selected_writes(BlockDevice& device, const JournalArea& area,
-                                                  const ReplayPlan& plan,
+// The quarantine counts as the journal of the slot after the last, with a record for each page.
+struct SalvagePlan : ReplayPlan {
+  std::vector<QuarantinedPage> quarantine;
+};
+
+RecordBody make_record(const QuarantinedPage& page) {
+  RecordBody body{.images = {page.changes.begin(), page.changes.end()}};
+  for (const QuarantinedBlock& block : page.blocks) {
+    body.blocks.push_back({block, block.content});
+  }
+  return body;
+}
+
+Task<Result<SelectedWrites>> read_selected_writes(BlockDevice& device, const Superblock& superblock,
+                                                  uint32_t slot, const SalvagePlan& plan,
                                                   const ReplayPlan::Selection& selection) {
   SelectedWrites writes;
-  const std::ranges::subrange records(selection.lower_bound({area.get_slot(), 0}),
-                                      selection.lower_bound({area.get_slot() + 1, 0}));
-  if (records.empty()) {
+  const std::ranges::subrange records(selection.lower_bound({slot, 0}),
+                                      selection.lower_bound({slot + 1, 0}));
+  if (records.empty() || slot == superblock.slot_count) {
+    for (const auto& [record, addresses] : records) {
+      RecordBody body = make_record(plan.quarantine[record.sequence]);
+      body.images.resize(1);  // The page is written once.
+      plan.collect_writes(body, addresses, writes);
+    }
     co_return writes;
   }
+  const JournalArea area(device, superblock, slot);
   SalvagedJournal journal = CO_TRY(co_await read_journal(device, area)).value_or(SalvagedJournal());
   for (const auto& [record, addresses] : records) {
     plan.collect_writes(journal.records[record.sequence], addresses, writes);
@@ -216,10 +237,10 @@ Task<Result<SelectedWrites>> read_selected_writes(BlockDevice& device, const Jou
 }
 
 Task<Status> write_selection(BlockDevice& device, const Superblock& superblock,
-                             const ReplayPlan& plan, const ReplayPlan::Selection& selection) {
-  for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
-    const JournalArea area(device, superblock, slot);
-    SelectedWrites writes = CO_TRY(co_await read_selected_writes(device, area, plan, selection));
+                             const SalvagePlan& plan, const ReplayPlan::Selection& selection) {
+  for (uint32_t slot = 0; slot <= superblock.slot_count; ++slot) {
+    SelectedWrites writes =
+        CO_TRY(co_await read_selected_writes(device, superblock, slot, plan, selection));
     if (!writes.blocks.empty()) {
       // A repetition drops the blocks of an inode at home that has a later change.
       CO_TRY(co_await write_ranges(device, std::move(writes.blocks), kBulkBurstBytes));
@@ -231,7 +252,7 @@ Task<Status> write_selection(BlockDevice& device, const Superblock& superblock,
 }
 
 Task<Status> write_excluded_updates(BlockDevice& device, const RepairContext& context,
-                                    const ReplayPlan& plan) {
+                                    const SalvagePlan& plan) {
   std::vector<ExcludedUpdate> updates = plan.list_excluded_updates();
   if (updates.empty()) {
     co_return Status();
@@ -244,21 +265,34 @@ Task<Status> write_excluded_updates(BlockDevice& device, const RepairContext& co
     std::ranges::sort(addresses);
   }
   std::vector<DiskWrite> images;
-  for (uint32_t slot = 0; slot < context.superblock.slot_count; ++slot) {
-    const JournalArea area(device, context.superblock, slot);
+  for (uint32_t slot = 0; slot <= context.superblock.slot_count; ++slot) {
     const SelectedWrites writes =
-        CO_TRY(co_await read_selected_writes(device, area, plan, selection));
+        CO_TRY(co_await read_selected_writes(device, context.superblock, slot, plan, selection));
     images.insert(images.end(), writes.pages.begin(), writes.pages.end());
   }
   selection = CO_TRY(co_await select_current_updates(device, context, std::move(updates), images));
   co_return co_await write_selection(device, context.superblock, plan, selection);
 }
 
+// The records from which an earlier replay took these names no longer exist.
+void add_quarantined_names(std::vector<QuarantinedPage>& pages,
+                           std::span<const QuarantinedPage> quarantine) {
+  for (const QuarantinedPage& stored : quarantine) {
+    const auto page =
+        std::ranges::lower_bound(pages, stored.address, {}, &QuarantinedPage::address);
+    if (page != pages.end() && page->address == stored.address) {
+      page->names.insert(page->names.end(), stored.names.begin(), stored.names.end());
+      sort_recorded_names(page->names);
+    }
+  }
+}
+
 }  // namespace
 
-Task<Status> salvage_journals(BlockDevice& device, const RepairContext& context) {
+Task<Result<std::vector<QuarantinedPage>>> salvage_journals(BlockDevice& device,
+                                                            const RepairContext& context) {
   const Superblock& superblock = context.superblock;
-  ReplayPlan plan(superblock, false);
+  SalvagePlan plan{{superblock, false}};
   plan.tolerate_damage();
   std::map<uint32_t, JournalHeader> closed_headers;
   for (uint32_t slot = 0; slot < superblock.slot_count; ++slot) {
@@ -269,18 +303,25 @@ Task<Status> salvage_journals(BlockDevice& device, const RepairContext& context)
       closed_headers[slot] = journal->closed_header;
     }
   }
-  if (closed_headers.empty()) {
-    co_return Status();
+  plan.quarantine = CO_TRY(co_await read_quarantine(device, superblock));
+  for (size_t index = 0; index < plan.quarantine.size(); ++index) {
+    CO_TRY(plan.add_record({superblock.slot_count, index}, make_record(plan.quarantine[index])));
+  }
+  if (closed_headers.empty() && plan.quarantine.empty()) {
+    co_return std::vector<QuarantinedPage>();
   }
   CO_TRY(co_await device.flush());  // A record can be visible and not yet durable.
   const ReplayPlan::Selection selection = CO_TRY(co_await plan.select_writes(device));
+  auto damaged_pages = CO_TRY(co_await plan.collect_unreplayable_pages(device, {}));
+  add_quarantined_names(damaged_pages, plan.quarantine);
+  CO_TRY(co_await invalidate_home_pages(device, superblock.volume_id, damaged_pages));
   CO_TRY(co_await write_selection(device, superblock, plan, selection));
   CO_TRY(co_await write_excluded_updates(device, context, plan));
   for (const auto& [slot, header] : closed_headers) {
     const JournalArea area(device, superblock, slot);
     CO_TRY(co_await area.write_header(header));
   }
-  co_return Status();
+  co_return damaged_pages;
 }
 
 }  // namespace tandemfs

@@ -1,7 +1,9 @@
 #include "fsck/repair/name_repair.h"
 
+#include <ranges>
 #include <set>
 
+#include "fsck/directory_check.h"
 #include "fsck/repair/hierarchy.h"
 #include "runtime/scheduler.h"
 
@@ -40,6 +42,7 @@ class NameRepairer {
     }
     CO_TRY(co_await remove_stale_names(original_leaves));
     CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::superseding_entries));
+    CO_TRY(co_await restore_recorded_names());
     CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::salvaged_entries));
     selected_names_ = select_directory_names(directories_.size(), root_index_, names_);
     CO_TRY(co_await remove_unselected_names());
@@ -192,6 +195,48 @@ class NameRepairer {
       CO_TRY(co_await trees_.filter_entries(directories_[index], [&](const DirectoryEntry& entry) {
         return !names.contains(entry.name);
       }));
+    }
+    co_return Status();
+  }
+
+  // A recorded name may have been removed or replaced since, so the newest ones take the links for
+  // which their inodes have no name.
+  Task<Status> restore_recorded_names() {
+    std::multimap<uint64_t, std::pair<size_t, const RecordedName*>, std::greater<>> candidates;
+    std::map<size_t, std::vector<OwnedEntry>> existing_entries;  // By directory index.
+    const auto& records = inode_repairer_.get_directories();
+    for (const QuarantinedPage& page : context_.damaged_directory_pages) {
+      const size_t index = find_directory(page.directory_address);
+      if (index == records.size() || records[index].address != page.directory_address ||
+          records[index].generation != page.directory_generation) {
+        continue;
+      }
+      if (!existing_entries.contains(index)) {
+        existing_entries[index] = CO_TRY(co_await trees_.read_entries(directories_[index]));
+      }
+      for (const RecordedName& name : page.names) {
+        candidates.insert({name.version, {index, &name}});
+      }
+    }
+    std::map<size_t, std::map<std::string_view, OwnedEntry>> restored_entries;
+    for (const auto& [index, name] : std::views::values(candidates)) {
+      const OwnedEntry entry{trees_.hash_name(directories_[index], name->name), name->name, 0,
+                             name->type, name->inode_address};
+      const InodeState* inode = inodes_.find_inode(entry.inode_address);
+      if (inode != nullptr && inode->name_count < inode->link_count && is_valid_name(entry.name) &&
+          find_entry(existing_entries[index], entry.hash, entry.name) == nullptr &&
+          !restored_entries[index].contains(entry.name) &&
+          count_name(index, {entry.hash, entry.inode_address, entry.type, entry.name})) {
+        restored_entries[index][name->name] = entry;
+        inodes_.find_inode(directories_[index].address)->is_orphan = false;
+      }
+    }
+    for (const auto& [index, restored] : restored_entries) {
+      std::vector<OwnedEntry>& entries = existing_entries[index];
+      std::ranges::copy(std::views::values(restored), std::back_inserter(entries));
+      std::erase_if(directories_[index].salvaged_entries,
+                    [&restored](const OwnedEntry& entry) { return restored.contains(entry.name); });
+      CO_TRY(co_await trees_.write_entries(directories_[index], std::move(entries)));
     }
     co_return Status();
   }

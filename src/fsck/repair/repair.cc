@@ -13,6 +13,7 @@
 #include "fsck/repair/redo_log.h"
 #include "fsck/repair/superblock_repair.h"
 #include "journal/journal_area.h"
+#include "journal/quarantine.h"
 #include "journal/replay.h"
 
 namespace tandemfs {
@@ -62,9 +63,37 @@ Task<Result<bool>> clear_lost_record_flags(RepairContext& context) {
   co_return has_lost_records;
 }
 
-Task<Status> replay_in_memory(BlockDevice& device) {
+// Reports what a replay would leave undone.
+Task<Status> replay_in_memory(BlockDevice& device, const RepairContext& context) {
   OverlayDevice overlay(device);
-  co_return co_await replay_journals(overlay, std::nullopt);
+  if (const Status status = co_await replay_journals(overlay, std::nullopt); !status) {
+    context.report_change("replay fails: {}", status.error().to_string());
+  }
+  const Superblock superblock = CO_TRY(co_await read_superblock(overlay));
+  if (has_quarantine(superblock)) {
+    const auto pages = CO_TRY(co_await read_quarantine(overlay, superblock));
+    context.report_change("{}", describe_quarantine(pages));
+  }
+  co_return Status();
+}
+
+// The journals are closed before the redo log is committed, so a repetition needs the quarantine
+// for the names of damaged pages. Adds their entry to context.superblock if it fits, and returns
+// it. Otherwise an interruption between those two steps leaves their files in lost+found.
+Task<Result<Bytes>> reserve_entry_for_names(BlockDevice& device, RepairContext& context) {
+  std::vector<QuarantinedPage> pages = context.damaged_directory_pages;
+  const auto stored_pages = CO_TRY(co_await read_quarantine(device, context.superblock));
+  remove_stored_pages(pages, stored_pages);
+  const Bytes entry = encode_quarantine_entry(context.superblock, pages);
+  const bool is_reserved =
+      !pages.empty() && reserve_quarantine_entry(context.superblock, entry.size(),
+                                                 context.superblock.get_volume_bytes());
+  co_return is_reserved ? entry : Bytes();
+}
+
+Bytes encode_without_quarantine(Superblock superblock) {
+  release_quarantine(superblock);
+  return encode_superblock(superblock);
 }
 
 Task<Status> write_superblock(BlockDevice& device, Superblock superblock, bool is_pending) {
@@ -82,11 +111,10 @@ Task<Status> mark_repair_pending(BlockDevice& device, const Superblock& superblo
 // Returns the check of the result, which is in context.device. `replayed` is the base of that.
 Task<Result<FsckReport>> repair_in_memory(OverlayDevice& replayed, RepairContext& context) {
   replayed.store_sectors(0, encode_superblock(context.superblock));
-  if (const Status status = co_await replay_in_memory(replayed); !status) {
-    context.report_change("replay fails: {}", status.error().to_string());
-  }
+  CO_TRY(co_await replay_in_memory(replayed, context));
   // Also if replay would succeed: it would believe a wrong chunk header.
-  CO_TRY(co_await salvage_journals(replayed, context));
+  context.damaged_directory_pages = CO_TRY(co_await salvage_journals(replayed, context));
+  replayed.store_sectors(0, encode_without_quarantine(context.superblock));
   FsckReport report = CO_TRY(co_await check_volume(replayed, context.options.on_progress));
   const bool has_lost_records = CO_TRY(co_await clear_lost_record_flags(context));
   context.should_verify_data = has_lost_records || context.options.has_lost_writes;
@@ -101,7 +129,8 @@ Task<Result<FsckReport>> repair_in_memory(OverlayDevice& replayed, RepairContext
   }
   const std::vector<uint64_t> unnamed_addresses =
       CO_TRY(co_await rebuild_metadata(context, report));
-  context.device.store_sectors(0, encode_superblock(context.superblock));  // For new features.
+  context.device.store_sectors(0,
+                               encode_without_quarantine(context.superblock));  // For new features.
   CO_TRY(co_await context.device.drop_unchanged_sectors());
   co_return co_await check_volume(context.device, context.options.on_progress, unnamed_addresses);
 }
@@ -180,13 +209,20 @@ Task<Result<RepairReport>> repair_volume(BlockDevice& device, RepairOptions opti
   if (report.error_count > 0) {
     co_return RepairReport{.check = std::move(report)};
   }
+  const Bytes quarantine_entry = CO_TRY(co_await reserve_entry_for_names(device, context));
+  const uint64_t quarantine_address = get_quarantine_address(context.superblock);
+  // No later quarantine may find these entries in a gap.
+  overlay.store_sectors(quarantine_address,
+                        Bytes(context.superblock.chunks_offset - quarantine_address));
   CO_TRY(check_redo_log_capacity(context.superblock, overlay.get_sectors()));
 
   if (is_damaged) {
     CO_TRY(co_await mark_repair_pending(device, context.superblock));
   }
+  CO_TRY(co_await write_quarantine_entry(device, context.superblock, quarantine_entry));
   CO_TRY(co_await write_repair(device, context));
   if (is_damaged) {
+    release_quarantine(context.superblock);
     CO_TRY(co_await write_superblock(device, context.superblock, false));
   }
   const auto superblock =

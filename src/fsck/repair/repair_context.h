@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "format/page.h"
+#include "format/quarantine.h"
 #include "format/superblock_copy.h"
 #include "fsck/overlay_device.h"
 #include "fsck/repair/repair.h"
@@ -26,6 +27,8 @@ struct RepairContext {
   std::map<uint64_t, std::string> inode_notes;
   // The data blocks that an earlier attempt has found in several files.
   std::set<uint64_t> shared_addresses;
+  // The directory pages that the journals and the quarantine cannot rebuild, by ascending address.
+  std::vector<QuarantinedPage> damaged_directory_pages;
 
   template <typename... Arguments>
   void report_change(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {

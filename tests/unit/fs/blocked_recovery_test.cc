@@ -1,4 +1,4 @@
-// One damaged page keeps the journal of a dead node from being replayed.
+// One damaged page does not keep the locks of a dead node held.
 
 #include "format/inode_pages.h"
 #include "stall_fixture.h"
@@ -29,21 +29,19 @@ class BlockedRecoveryTest : public SimulatedStallTest {
         .directory_root_address;
   }
 
-  // Kills node 0 while the block at `address` has `damaged_block`. Returns whether node 1 can then
-  // use another directory whose lock node 0 has. Restores the block, which ends the stall.
-  bool does_recovery_finish_with(uint64_t address, const Bytes& damaged_block) {
+  void TearDown() override { EXPECT_THAT(cluster.get_errors(), testing::IsEmpty()); }
+
+  // Kills node 0 while the block at `address` has `damaged_block`. Node 1 then uses another
+  // directory whose lock node 0 has.
+  void expect_recovery_with(uint64_t address, const Bytes& damaged_block) {
     expect_faults();
     cluster.kill_process({Role::kNode, 0});
-    const Bytes intact_block = disk.read_immediately(address, kBlockBytes);
-    EXPECT_NE(intact_block, damaged_block);
+    EXPECT_NE(disk.read_immediately(address, kBlockBytes), damaged_block);
     disk.write_immediately(address, damaged_block);
-    const PendingCall call = start_call(1, get_node(1).lookup(caller, unrelated, "file"));
-    const bool has_returned = wait_for_call(call, 1min);
-
-    disk.write_immediately(address, intact_block);
-    EXPECT_TRUE(wait_for_call(call));
+    ASSERT_TRUE(wait_for_call(start_call(1, get_node(1).lookup(caller, unrelated, "file")), 1min));
     EXPECT_EQ(read_path(1, unrelated, "file"), "content");
-    return has_returned;
+    EXPECT_THAT(check_crash_image().errors,
+                testing::Contains(testing::HasSubstr("the quarantine holds 1 pages")));
   }
 
   SimulatedDisk& disk = cluster.get_disk();
@@ -65,7 +63,7 @@ TEST_F(BlockedRecoveryTest, CorruptChunkHeaderStallsNoOtherDirectory) {
         std::exchange(header, disk.read_immediately(header_address, kBlockBytes));
     unchanged_count = header == previous_header ? unchanged_count + 1 : 0;
   }
-  EXPECT_KNOWN_BUG(737, does_recovery_finish_with(header_address, Bytes(kBlockBytes, 0xee)));
+  expect_recovery_with(header_address, Bytes(kBlockBytes, 0xee));
 }
 
 // The disk has lost a write of the page, so the journal's delta has no base.
@@ -77,7 +75,7 @@ TEST_F(BlockedRecoveryTest, DeltaThatDoesNotApplyStallsNoOtherDirectory) {
   }
   simulator.run_for(kCheckpointTime);
   create_file(0, directory, "new");
-  EXPECT_KNOWN_BUG(737, does_recovery_finish_with(root_address, stale_page));
+  expect_recovery_with(root_address, stale_page);
 }
 
 }  // namespace

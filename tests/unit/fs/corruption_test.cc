@@ -146,12 +146,27 @@ TEST_F(CorruptionTest, AllocationFailsIfEveryRegionIsCorrupt) {
   const Superblock& superblock = cluster.get_superblock();
   ASSERT_GT(superblock.get_region_count(), 1U);
   for (uint64_t region = 0; region < superblock.get_region_count(); ++region) {
+    edit_page<RegionPage>(superblock.get_region_address(region), [](RegionPage& page) {
+      std::ranges::fill(page.items, ChunkSummary{ChunkKind::kData, 60});
+    });
+  }
+  mount_all_nodes();
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), EIO);
+}
+
+TEST_F(CorruptionTest, AllocationPassesOverACorruptChunkInEveryRegion) {
+  const InodeId file = create_file(0, root, "file");
+  stop_cluster();
+  const Superblock& superblock = cluster.get_superblock();
+  for (uint64_t region = 0; region < superblock.get_region_count(); ++region) {
     // The header of the last chunk has never been written.
     edit_page<RegionPage>(superblock.get_region_address(region),
                           [](RegionPage& page) { page.items.back() = {ChunkKind::kData, 60}; });
   }
   mount_all_nodes();
-  EXPECT_EQ(get_error(write(0, file, 0, "data")), EIO);
+  ASSERT_TRUE(write(0, file, 0, "data"));
+  EXPECT_EQ(read(1, file), "data");
+  ASSERT_TRUE(set_attributes(0, file, {.size = 0}));  // The original region pages return.
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "format/page_delta.h"
 #include "unit/journal/gated_device.h"
 #include "unit/journal/test_volume.h"
 
@@ -109,15 +110,39 @@ TEST_F(JournalTest, ColdDirectoryPageGoesHomeWholeAndIsJournaledAsADelta) {
   EXPECT_EQ(write_changed_page(3s), kAllSectors);
 }
 
-TEST_F(JournalTest, ReplayReportsAPageThatIsOlderThanTheBaseOfItsDelta) {
+TEST_F(JournalTest, ReplayQuarantinesAPageThatIsOlderThanTheBaseOfItsDelta) {
   store_page(make_page(page, 2));
   PageUpdate update = make_page(page, 3);
   update = {page, seal_update(page, 4, Bytes(update.image->begin(), update.image->end())).image,
             update.image};
   commit(*journal, {update});
   journal.reset();
-  EXPECT_EQ(replay(0).error().code, EIO);
-  EXPECT_TRUE(is_at_home(make_page(page, 2)));
+  ASSERT_TRUE(replay(0));
+  EXPECT_FALSE(is_readable(update));
+  const std::vector<QuarantinedPage> pages = read_quarantined_pages();
+  ASSERT_EQ(pages.size(), 1);
+  ASSERT_EQ(pages[0].changes.size(), 2);
+  EXPECT_TRUE(std::ranges::equal(pages[0].changes[0], *make_page(page, 2).image));
+  EXPECT_EQ(get_base_version(pages[0].changes[1]), 3);
+}
+
+TEST_F(JournalTest, QuarantinedDeltaHasTheEffectOfAllItsRecords) {
+  const PageUpdate first = make_page(page, 2);
+  PageUpdate last = first;
+  for (uint64_t version = 3; version < 7; ++version) {
+    last = change_page(last.image, version);
+    commit(*journal, {last});
+  }
+  journal.reset();
+  disk.write_immediately(page, Bytes(kBlockBytes));
+  ASSERT_TRUE(replay(0));
+  const std::vector<QuarantinedPage> pages = read_quarantined_pages();
+  ASSERT_EQ(pages.size(), 1);
+  ASSERT_EQ(pages[0].changes.size(), 1);
+  std::array<uint8_t, kBlockBytes> block{};
+  std::ranges::copy(*first.image, block.begin());
+  apply_delta(pages[0].changes[0], block);
+  EXPECT_TRUE(std::ranges::equal(block, pad_image(*last.image)));
 }
 
 TEST_F(JournalTest, NewBlockGoesHomeOnlyWithItsRecordUnlessEarlierContentIsPending) {

@@ -328,10 +328,14 @@ TEST_P(ReplayTest, FailsOnACorruptJournalHeader) {
   EXPECT_THAT(crash_and_replay().error().message, HasSubstr("journal header of slot 0 at 0x10000"));
 }
 
-TEST_P(ReplayTest, FailsOnACorruptChunkHeaderInsteadOfDroppingItsPages) {
+TEST_P(ReplayTest, QuarantinesThePagesBehindACorruptChunkHeader) {
   commit(*journal, {make_page(page, 2)});
   flip_bit(superblock.get_chunk_address(kPageChunk));
-  EXPECT_THAT(crash_and_replay().error().message, HasSubstr("chunk header"));
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_EQ(disk.read_immediately(page, kBlockBytes), Bytes(kBlockBytes));
+  const std::vector<QuarantinedPage> pages = read_quarantined_pages();
+  ASSERT_EQ(pages.size(), 1);
+  EXPECT_TRUE(std::ranges::equal(pages[0].changes.back(), *make_page(page, 2).image));
 }
 
 TEST_P(ReplayTest, NeedsNoChunkHeaderForPagesThatAreAtHome) {
@@ -340,22 +344,47 @@ TEST_P(ReplayTest, NeedsNoChunkHeaderForPagesThatAreAtHome) {
   flip_bit(superblock.get_chunk_address(kPageChunk));
   ASSERT_TRUE(crash_and_replay());
   EXPECT_TRUE(is_at_home(make_page(page, 3)));
+  EXPECT_TRUE(read_quarantined_pages().empty());
 }
 
-TEST_P(ReplayTest, OnlyLiveReplayReplacesAnOlderPageBehindACorruptChunkHeader) {
+TEST_P(ReplayTest, ReplacesAnOlderInodeBehindACorruptChunkHeader) {
   store_page(make_inode(inode, 2, 0));
   commit_blocks(/*version=*/3, /*block_count=*/1);
   flip_bit(superblock.get_chunk_address(kInodeChunk));
-  EXPECT_EQ(crash_and_replay().has_value(), GetParam());
-  EXPECT_EQ(is_at_home(make_inode(inode, 2, 0)), !GetParam());
-  EXPECT_EQ(has_block(get_block_address(0), 3), GetParam());
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_EQ(get_page_header(disk.read_immediately(inode, kSectorBytes)).version, 3);
+  EXPECT_TRUE(has_block(get_block_address(0), 3));
+  EXPECT_TRUE(read_quarantined_pages().empty());
+}
+
+TEST_P(ReplayTest, OnlyLiveReplayWritesATombstoneBehindACorruptChunkHeader) {
+  store_page(make_inode(inode, 2, 0));
+  const PageUpdate tombstone = seal_update(inode, 3, encode_empty_page(PageType::kFreedInode));
+  commit(*journal, {tombstone});
+  flip_bit(superblock.get_chunk_address(kInodeChunk));
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_EQ(is_at_home(tombstone), GetParam());
+  EXPECT_EQ(is_readable(tombstone), GetParam());
+  EXPECT_EQ(read_quarantined_pages().size(), GetParam() ? 0 : 1);
 }
 
 TEST_P(ReplayTest, FullReplayDropsNoDataOfAnInodeBehindACorruptChunkHeader) {
   commit(*journal, {make_inode(inode, 2, 7)}, {make_data(inode, 7, get_block_address(0), 1)});
   store_page(make_inode(inode, 2, 7));
   flip_bit(superblock.get_chunk_address(kInodeChunk));
-  EXPECT_EQ(crash_and_replay().has_value(), GetParam());
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_EQ(has_block(get_block_address(0), 1), !GetParam());
+}
+
+TEST_P(ReplayTest, QuarantinesTheDataOfANewInodeBehindACorruptChunkHeader) {
+  commit(*journal, {make_inode(inode, 2, 7)}, {make_data(inode, 7, get_block_address(0), 1)});
+  flip_bit(superblock.get_chunk_address(kInodeChunk));
+  ASSERT_TRUE(crash_and_replay());
+  EXPECT_FALSE(has_block(get_block_address(0), 1));
+  const std::vector<QuarantinedPage> pages = read_quarantined_pages();
+  ASSERT_EQ(pages.size(), 1);
+  ASSERT_EQ(pages[0].blocks.size(), 1);
+  EXPECT_EQ(pages[0].blocks[0].content, make_block(1));
 }
 
 TEST_P(ReplayTest, RefusesAnImageAddressedToTheSuperblock) {

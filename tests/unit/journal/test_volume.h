@@ -8,6 +8,7 @@
 #include "format/space_pages.h"
 #include "journal/journal.h"
 #include "journal/mkfs.h"
+#include "journal/quarantine.h"
 #include "journal/replay.h"
 #include "simulator/simulated_disk.h"
 
@@ -91,6 +92,15 @@ struct TestVolume {
   }
   bool has_block(uint64_t address, uint64_t pattern) const {
     return disk.read_immediately(address, kBlockBytes) == make_block(pattern);
+  }
+  bool is_readable(const PageUpdate& update) const {
+    const PageHeader header = get_page_header(*update.image);
+    const Bytes page = disk.read_immediately(header.address, get_page_bytes(header.type));
+    return extract_image(page, header.address, superblock.volume_id).has_value();
+  }
+  std::vector<QuarantinedPage> read_quarantined_pages() {
+    const Superblock current = simulator.run(read_superblock(disk)).value();
+    return simulator.run(read_quarantine(disk, current)).value();
   }
   void store_page(const PageUpdate& update) {
     disk.write_immediately(get_page_header(*update.image).address, pad_image(*update.image));

@@ -238,7 +238,7 @@ TEST_F(JournalRepairTest, CorruptChunkHeadersLoseNothing) {
     }
   }
   EXPECT_EQ(repair_and_read_tree(), tree);
-  EXPECT_THAT(changes, HasSubstr("replay fails"));
+  EXPECT_THAT(changes, HasSubstr("the first: chunk header"));
   expect_volume_is_usable();
 }
 
