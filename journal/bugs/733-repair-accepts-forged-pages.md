@@ -1,10 +1,28 @@
-# 733: behind a lost chunk header, a repair takes file data for metadata (open)
+# 733: Behind a lost chunk header, a repair took file data for metadata
 
-**Found by** reading, after [106](106-file-data-overflows-versions.md). The test below has now confirmed it.
+**Found by** reading, after [106](106-file-data-overflows-versions.md), and then confirmed by a test.
 
-**Symptom.** A user who knows the volume id, which `mkfs` prints, writes a file whose block is a valid inode for that block's address. If the header of its chunk is later lost, `fsck --repair` accepts the inode.
-In the test the repaired volume has a set-user-ID file of root that nobody created, and the user's file is reported as damaged.
+**Symptom.** A user who knows the volume id, which `mkfs` prints, wrote a file whose block was a valid inode for that block's address. After the loss of its chunk's header, `fsck --repair` accepted the inode.
+The repaired volume had a set-user-ID file of root that nobody created, and the user's file was reported as damaged.
 
-**Cause.** Without the header, `SpaceRebuilder::detect_block_kinds` decides by a block's content alone, and the volume id is the only secret in a page's checksum. That an intact inode refers to the block as data does not count. No fix was tried.
+**Cause.** Wherever no header tells, a block's content decides whether it is a page, and the volume id is the only secret in a page's checksum.
+The kind is wider than the symptom: the same holds for directory pages and extent nodes, and for a deleted file's data in the free units of a chunk that holds inodes by now, which any repair scans.
 
-**Test.** `ChunkHeaderTest.FileDataBehindALostHeaderIsNotTakenForAnInode` is an expected failure. It reads the block's address from the image, which a user would have to guess.
+**Fix.** Two changes.
+
+- No block of a file is ever a valid page at its own address. A write, truncation or hole that would make it one fails with EPERM. That removes the kind for replay and repair alike, also after the file's removal.
+- For data that an earlier release has written, a repair takes a block for data if a file's checksum matches it. It learns that from the claims, and then starts again, as it does for shared blocks.
+
+**Rejected.**
+
+| Option | Reason |
+| --- | --- |
+| Trust a page behind a lost header only if a trusted page refers to it | A damaged range usually takes a header together with the pages after it. Intact buckets and extent leaves would then be dropped |
+| Stop printing the volume id | The ids of existing volumes have been printed |
+| Store such a block at another address | Each block can be a page for eight addresses, so the search has no small bound |
+
+**Tests.** `ForgedPageTest`. It replaces the expected failure, whose write is now refused, and so stores the forged page directly.
+
+**Cost.** Eight comparisons for each written block. A copy of the volume's own image, written into the volume, can get EPERM if one of its pages lands at its own address.
+
+**Not fixed.** A forged page that an earlier release has written, in a file that has since been deleted, stays until its block is reused. Nothing tells it from a page whose parent is lost.

@@ -70,4 +70,15 @@ bool is_page_address(const Superblock& superblock, PageType type, uint64_t addre
   }
 }
 
+bool contains_valid_page(const Superblock& superblock, uint64_t address, ByteSpan block) {
+  for (; !block.empty(); block = block.subspan(kSectorBytes), address += kSectorBytes) {
+    const PageHeader header = get_page_header(block);
+    if (header.address == address && get_page_bytes(header.type) <= block.size() &&
+        extract_image(block.first(get_page_bytes(header.type)), address, superblock.volume_id)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace tandemfs

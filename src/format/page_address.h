@@ -18,4 +18,7 @@ bool is_valid_run(const Superblock& superblock, const Run& run);
 
 bool is_page_address(const Superblock& superblock, PageType type, uint64_t address);
 
+// Whether `block`, stored at `address`, would be a valid page or have one among its sectors.
+bool contains_valid_page(const Superblock& superblock, uint64_t address, ByteSpan block);
+
 }  // namespace tandemfs

@@ -1,10 +1,13 @@
 #include "fs/data/file_data.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "format/data_checksum.h"
+#include "format/page_address.h"
 #include "fs/allocation/backing_space.h"
 #include "fs/allocation/features.h"
 #include "fs/coherence/data_change.h"
@@ -81,6 +84,19 @@ uint64_t count_written_blocks(const ExtentList& extents) {
     block_count += extent.is_unwritten() ? 0 : extent.block_count;
   }
   return block_count;
+}
+
+// Replay and repair tell pages from file data by their content wherever no chunk header does, also
+// after the file's removal. So no block of a file is ever a valid page at its own address.
+Status reject_page_content(Transaction& transaction, const Inode& inode, uint64_t address,
+                           ByteSpan block) {
+  if (contains_valid_page(transaction.get_session().superblock, address, block)) {
+    spdlog::warn(
+        "a change of inode {} is refused: its data at {:#x} would be a valid metadata page",
+        inode.id.number, address);
+    return make_error(EPERM);
+  }
+  return {};
 }
 
 void journal_block(Transaction& transaction, Inode& inode, uint64_t address, SharedBytes block,
@@ -259,6 +275,14 @@ Status stage_blocks(Transaction& transaction, Inode& inode, Allocation allocatio
                     StagedWrite& write) {
   auto& session = transaction.get_session<AllocationContext>();
   TRY(map_written_blocks(transaction, inode, allocation, write));
+  for (const ExtentList* extents : {&allocation.old_extents, &allocation.new_extents}) {
+    for (const Extent& extent : *extents) {
+      for (uint64_t index = 0; index < extent.block_count; ++index) {
+        TRY(reject_page_content(transaction, inode, extent.address + index * kBlockBytes,
+                                write.get_block(extent.file_block + index)));
+      }
+    }
+  }
   // From here on, unwritten blocks are new blocks too.
   bool has_unwritten_blocks = false;
   for (const Extent& extent : allocation.old_extents) {
@@ -412,6 +436,7 @@ Status zero_block_part(Transaction& transaction, Inode& inode, uint64_t offset,
   const Extent& extent = range.extents.front();
   Bytes content = TRY(read_block_range(transaction, range));
   std::fill_n(&content[offset % kBlockBytes], end_offset - offset, 0);
+  TRY(reject_page_content(transaction, inode, extent.address, content));
   if (extent.has_checksums() && !is_bug_planted(PlantedBug::kKeepChecksumOfZeroedBlock)) {
     TRY(update_extent(transaction, inode, add_checksums(extent, content)));
   }

@@ -19,6 +19,11 @@ auto find_addresses(const std::set<uint64_t>& addresses, const Extent& extent) {
   return std::ranges::subrange(first, addresses.lower_bound(extent.address + length));
 }
 
+bool is_verifiable(const Superblock& superblock, const Extent& extent) {
+  return is_valid_run(superblock, {extent.address, extent.block_count, ChunkKind::kData}) &&
+         extent.file_block <= kMaxFileBlockCount - extent.block_count;
+}
+
 uint64_t count_blocks(std::span<const Extent> extents) {
   uint64_t block_count = 0;
   for (const Extent& extent : extents) {
@@ -84,6 +89,7 @@ Task<Result<std::optional<DamagedFile>>> FileRepairer::claim_blocks(uint64_t add
     file.inode.flags &= ~kInodeFlagTruncating;
     is_intact = false;
   }
+  co_await find_page_like_data(tree.extents);
   const std::set<uint64_t> foreign_addresses =
       co_await find_foreign_blocks(file.inode, tree.extents);
   if (!claim_extents(file, tree.extents, foreign_addresses) || has_lost_extents) {
@@ -198,13 +204,36 @@ Task<Result<ExtentList>> FileRepairer::read_surviving_extents(uint64_t owner_add
   co_return extents;
 }
 
+Task<> FileRepairer::find_page_like_data(std::span<const Extent> extents) {
+  for (const Extent& extent : extents) {
+    if (extent.is_unwritten() || !extent.has_checksums() ||
+        !is_verifiable(context_.superblock, extent)) {
+      continue;
+    }
+    for (uint64_t file_block = extent.file_block; file_block < extent.get_end_block();
+         ++file_block) {
+      const uint64_t address = extent.address + (file_block - extent.file_block) * kBlockBytes;
+      if (!space_.is_kind_inferred(address)) {
+        continue;
+      }
+      // The overlay may have changes for what the block seemed to be.
+      const Result<Bytes> content = co_await context_.device.get_base().read(address, kBlockBytes);
+      DataCheck check;
+      if (content) {
+        check.add_extent(clip_extent(extent, file_block, file_block + 1), *content);
+      }
+      if (content && !check.is_damaged()) {
+        context_.page_like_data_addresses.insert(address);
+      }
+    }
+  }
+}
+
 Task<std::set<uint64_t>> FileRepairer::find_foreign_blocks(const InodePage& inode,
                                                            std::span<const Extent> extents) {
   std::set<uint64_t> addresses;
   for (const Extent& extent : extents) {
-    if (!is_valid_run(context_.superblock,
-                      {extent.address, extent.block_count, ChunkKind::kData}) ||
-        extent.file_block > kMaxFileBlockCount - extent.block_count) {
+    if (!is_verifiable(context_.superblock, extent)) {
       continue;
     }
     for (const uint64_t address : find_addresses(context_.shared_addresses, extent)) {

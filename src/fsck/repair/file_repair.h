@@ -49,6 +49,8 @@ class FileRepairer {
   bool claim_extents(DamagedFile& file, std::span<const Extent> extents,
                      const std::set<uint64_t>& foreign_addresses);
 
+  // Adds to RepairContext::page_like_data_addresses.
+  Task<> find_page_like_data(std::span<const Extent> extents);
   // Returns those of RepairContext::shared_addresses that do not hold the data of `extents`.
   Task<std::set<uint64_t>> find_foreign_blocks(const InodePage& inode,
                                                std::span<const Extent> extents);

@@ -24,15 +24,23 @@ Task<Result<std::vector<uint64_t>>> rebuild_metadata(RepairContext& context,
                                                      const FsckReport& report) {
   context.superblock.format_version = kFormatVersion;
   OverlayDevice::Sectors initial_sectors = context.device.get_sectors();
+  const uint64_t initial_version = context.highest_version;
+  const size_t page_like_count = context.page_like_data_addresses.size();
   SpaceRebuilder space(context);
   CO_TRY(co_await space.load(report.inconsistent_chunks));
   PageIndex pages;
   CO_TRY(co_await pages.load(space));
   InodeRepairer inodes(context, space, pages);
   CO_TRY(co_await inodes.claim_inodes());
-  // Only the second claim shows that a block is shared, and the first may have been the wrong one.
-  if (context.shared_addresses.empty() && !inodes.get_shared_addresses().empty()) {
-    context.shared_addresses = inodes.get_shared_addresses();
+  // Only the claims show that pages were file data, or that a block is shared and its first claim
+  // may have been the wrong one.
+  const bool has_false_pages = context.page_like_data_addresses.size() > page_like_count;
+  if (has_false_pages ||
+      (context.shared_addresses.empty() && !inodes.get_shared_addresses().empty())) {
+    if (!has_false_pages) {
+      context.shared_addresses = inodes.get_shared_addresses();
+    }
+    context.highest_version = initial_version;
     context.device.set_sectors(std::move(initial_sectors));
     context.inode_notes.clear();
     co_return co_await rebuild_metadata(context, report);

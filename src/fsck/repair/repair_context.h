@@ -27,6 +27,8 @@ struct RepairContext {
   std::map<uint64_t, std::string> inode_notes;
   // The data blocks that an earlier attempt has found in several files.
   std::set<uint64_t> shared_addresses;
+  // The blocks that look like pages, and that an earlier attempt has found to be a file's data.
+  std::set<uint64_t> page_like_data_addresses;
   // The directory pages that the journals and the quarantine cannot rebuild, by ascending address.
   std::vector<QuarantinedPage> damaged_directory_pages;
 

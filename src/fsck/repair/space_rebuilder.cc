@@ -112,6 +112,10 @@ Task<Status> SpaceRebuilder::detect_block_kinds(uint64_t chunk) {
   const Bytes bytes = CO_TRY(co_await context_.device.read(start, superblock.chunk_bytes));
   UnitBitmap& live_blocks = live_blocks_[chunk] = {start, superblock.chunk_bytes, ChunkKind::kData};
   for (uint64_t block = start + kBlockBytes; block < start + bytes.size(); block += kBlockBytes) {
+    if (context_.page_like_data_addresses.contains(block)) {
+      set_block_kind(block, ChunkKind::kData);
+      continue;
+    }
     std::pair newest(uint64_t{0}, ChunkKind::kFree);
     for (const ChunkKind kind : {ChunkKind::kInodes, ChunkKind::kPages}) {
       const uint64_t unit_bytes = get_unit_bytes(kind);
@@ -200,11 +204,15 @@ Task<Status> SpaceRebuilder::scan_run(Run run, const UnitVisitor& visit) {
   co_return Status();
 }
 
+bool SpaceRebuilder::is_kind_inferred(uint64_t block) const {
+  const auto blocks = live_blocks_.find(context_.superblock.get_chunk_index(block));
+  return blocks != live_blocks_.end() && blocks->second.intersects_block(block);
+}
+
 bool SpaceRebuilder::can_change_kind(uint64_t block) const {
   const Chunk& chunk = get_chunk(block);
   return chunk.map.default_kind == ChunkKind::kFree ||
-         (!chunk.is_trusted && !is_block_claimed(block) &&
-          !live_blocks_.at(context_.superblock.get_chunk_index(block)).intersects_block(block));
+         (!chunk.is_trusted && !is_block_claimed(block) && !is_kind_inferred(block));
 }
 
 void SpaceRebuilder::set_block_kind(uint64_t block, ChunkKind kind) {

@@ -6,7 +6,7 @@
 // A chunk's header is *trusted* if its summary confirms it and the check has found the chunk
 // consistent. The summary alone also confirms an earlier version, which lacks later conversions. In
 // any other chunk, a block has the kind of the newest live page in it, or else that of its first
-// claim.
+// claim. It is data if a file's checksum says so, because earlier releases let data imitate a page.
 
 #include "format/chunk_map.h"
 #include "fsck/repair/repair_context.h"
@@ -38,6 +38,8 @@ class SpaceRebuilder {
   Task<Status> scan_units(ChunkKind kind, std::string_view pass, UnitVisitor visit);
 
   ChunkKind get_default_kind(uint64_t address) const { return get_chunk(address).map.default_kind; }
+  // Whether a block holds inodes or a page only by the evidence of its content.
+  bool is_kind_inferred(uint64_t block) const;
   ClaimResult claim_run(const Run& run);
   bool is_block_claimed(uint64_t address) const {
     return get_chunk(address).map.allocated.intersects_block(address);

@@ -1,6 +1,8 @@
 // Chunk headers that are wrong behind a valid checksum, or lost while a journal holds stale pages.
 
-#include "known_bugs/known_bug.h"
+#include <dirent.h>
+
+#include "format/data_checksum.h"
 #include "unit/repair/repair_fixture.h"
 
 namespace tandemfs {
@@ -117,24 +119,98 @@ TEST_P(ChunkHeaderTest, StalePagesBehindALostHeaderOverwriteNoData) {
   EXPECT_EQ(repair_and_read_tree(), tree);
 }
 
-// The file's owner knows the volume id, and has guessed the address of a block.
-TEST_P(ChunkHeaderTest, FileDataBehindALostHeaderIsNotTakenForAnInode) {
-  constexpr uint32_t kForgedMode = S_IFREG | S_ISUID | 0755;
-  stop_cleanly();
-  const uint64_t inode = get_address("/small-0");
-  const uint64_t block = edit_page<InodePage>(inode).items.front().address;
-  Bytes image = InodePage{{.mode = kForgedMode, .link_count = 1}}.encode();
-  seal_page(image, block, UINT32_MAX, superblock.volume_id);
+// The owner of /small-0 knows the volume id, and has guessed the address of its first block.
+class ForgedPageTest : public ChunkHeaderTest {
+ protected:
+  void SetUp() override {
+    ChunkHeaderTest::SetUp();
+    stop_cleanly();
+    block = edit_page<InodePage>(get_address("/small-0")).items.front().address;
+  }
+
+  std::string forge_page(Bytes image, uint64_t address, uint64_t version = UINT32_MAX) const {
+    seal_page(image, address, version, superblock.volume_id);
+    return std::string(as_string_view(pad_image(image)));
+  }
+  std::string forge_inode(uint64_t address, uint64_t version = UINT32_MAX) const {
+    return forge_page(InodePage{{.mode = S_IFREG | S_ISUID | 0755, .link_count = 1}}.encode(),
+                      address, version);
+  }
+
+  // Overwrites the start of /small-0 as earlier releases did, and loses the header of its chunk.
+  void expect_repair_ignores(std::string_view page) {
+    disk.write_immediately(block, as_byte_span(page));
+    edit_page<InodePage>(get_address("/small-0"), [this](InodePage& inode) {
+      Extent& extent = inode.items.front();
+      extent =
+          add_checksums(extent, disk.read_immediately(block, extent.block_count * kBlockBytes));
+    });
+    mount_all_nodes();
+    stop_cleanly();
+    zero_page(
+        {superblock.get_chunk_address(superblock.get_chunk_index(block)), PageType::kChunkHeader});
+    EXPECT_EQ(repair_and_read_tree(), tree) << changes;
+    expect_volume_is_usable();
+  }
+
+  uint64_t block = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Chunks, ForgedPageTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Mixed" : "Uniform"; });
+
+TEST_P(ForgedPageTest, FileDataBehindALostHeaderIsNotTakenForAnInode) {
+  expect_repair_ignores(forge_inode(block));
+}
+
+TEST_P(ForgedPageTest, FileDataBehindALostHeaderRaisesNoVersion) {
+  expect_repair_ignores(forge_inode(block, UINT64_MAX - (uint64_t{1} << 32) - 1));
+}
+
+TEST_P(ForgedPageTest, FileDataBehindALostHeaderAddsNoName) {
+  const uint64_t directory = get_address("/empty");
+  DirectoryPage page{
+      {.inode_address = directory, .inode_generation = edit_page<InodePage>(directory).generation}};
+  page.items = encode_entries(std::array{
+      DirectoryEntry{hash_name(superblock, "stolen"), get_address("/small-1"), DT_REG, "stolen"}});
+  expect_repair_ignores(forge_page(page.encode(), block, uint64_t{1} << 62));
+}
+
+TEST_P(ForgedPageTest, NoChangeOfAFileStoresAValidPage) {
   mount_all_nodes();
-  ASSERT_TRUE(write(0, lookup(0, root, "small-0").value().id, 0, as_string_view(pad_image(image))));
+  const InodeId file = lookup(0, root, "small-0").value().id;
+  const std::string inode = forge_inode(block + kSectorBytes);
+  EXPECT_EQ(get_error(write(0, file, kSectorBytes, inode)), EPERM);
+  EXPECT_EQ(get_error(write(0, file, 0, forge_page(DirectoryPage().encode(), block))), EPERM);
+  EXPECT_EQ(read(1, file), std::string(9000, 'a'));
+
+  // The same bytes at another address, and an inode whose last byte is wrong, are ordinary data.
+  ASSERT_TRUE(write(0, file, 0, inode));
+  ASSERT_TRUE(write(0, file, kSectorBytes, inode.substr(0, kSectorBytes - 1)));
+  const uint64_t last_offset = 2 * kSectorBytes - 1;
+  EXPECT_EQ(get_error(write(0, file, last_offset, std::string(1, '\0'))), EPERM);
+  EXPECT_EQ(get_error(set_attributes(0, file, {.size = last_offset})), EPERM);
+  EXPECT_EQ(get_error(run(
+                0, get_node(0).allocate_range(
+                       caller, file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, last_offset, 1))),
+            EPERM);
+}
+
+TEST_P(ForgedPageTest, DirectWriteStoresNoValidPage) {
+  constexpr uint64_t kFileBytes = 256 * kKibibyte;
+  mount_all_nodes();
+  const InodeId file = create_file(0, root, "large-file");
+  ASSERT_TRUE(run(0, get_node(0).allocate_range(caller, file, 0, 0, kFileBytes)));
   stop_cleanly();
-  ASSERT_TRUE(
-      extract_image(disk.read_immediately(block, kSectorBytes), block, superblock.volume_id));
-  zero_page(
-      {superblock.get_chunk_address(superblock.get_chunk_index(block)), PageType::kChunkHeader});
-  const bool has_forged_file = std::ranges::any_of(
-      repair_and_read_tree(), [](const auto& entry) { return entry.second.mode == kForgedMode; });
-  EXPECT_KNOWN_BUG(733, !has_forged_file);
+  const auto inode = edit_page<InodePage>(get_address("/large-file"));
+  const uint64_t address =
+      inode.extent_depth == 0
+          ? inode.items.front().address
+          : edit_page<ExtentNodePage>(inode.items.front().address).items.front().address;
+  mount_all_nodes();
+  std::string content = forge_inode(address);
+  content.resize(kFileBytes);
+  EXPECT_EQ(get_error(write(0, lookup(0, root, "large-file").value().id, 0, content)), EPERM);
 }
 
 }  // namespace
