@@ -83,6 +83,20 @@ class LargeDirectoryStallTest : public SimulatedStallTest {
     cluster.get_disk().set_latency({.minimum = 500us, .maximum = 1ms});
   }
 
+  // Nodes 0 and 1 create `name_count` names each, and node 0 crashes. After its recovery, the link
+  // of node 2, which calls stat, has 4 Mbit/s. A scan thus takes as long as a far larger one.
+  Duration measure_stat_after_crash(size_t name_count) {
+    change_names(/*node_count=*/2, Change::kCreate, name_count);
+    expect_faults();
+    cluster.kill_process({Role::kNode, 0}, KillMode::kHost);
+    const PendingCall stat = start_call(2, get_node(2).get_attributes(directory));
+    const uint64_t replay_count = get_counter("replay.journals");
+    EXPECT_TRUE(simulator.run_until([&] { return get_counter("replay.journals") > replay_count; }));
+    simulator.get_network().set_byte_time("node2", 2us);
+    EXPECT_TRUE(wait_for_call(stat));
+    return stat->duration;
+  }
+
   InodeId directory;
   Duration longest_change{};
 
@@ -148,6 +162,15 @@ TEST_F(LargeDirectoryStallTest, NoRemovalStarvesAfterEachNodeHasPolledTheDirecto
   longest_change = {};
   change_names(kNodeCount, Change::kRemove, kNameCount);
   EXPECT_LE(longest_change / 1ms, 1000);
+}
+
+TEST_F(LargeDirectoryStallTest, StatOfASmallDirectoryWaitsOnlyForAWritersRecovery) {
+  EXPECT_LE(measure_stat_after_crash(500) / 1ms, kMaxStall / 1ms);
+}
+
+TEST_F(LargeDirectoryStallTest, StatOfALargeDirectoryWaitsOnlyForAWritersRecovery) {
+  const Duration duration = measure_stat_after_crash(10'000);
+  EXPECT_KNOWN_BUG(886, duration <= kMaxStall) << duration / 1ms << " ms";
 }
 
 TEST_F(LargeDirectoryStallTest, RenameWithinADirectoryDoesNotWaitForAnotherNodesScan) {
