@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "cluster/local_cluster.h"
+#include "cluster/loop_device.h"
 #include "format/superblock.h"
 
 namespace tandemfs {
@@ -44,6 +44,8 @@ class CompatibilityTest : public ClusterTest, public testing::WithParamInterface
                 fmt::format("message {}\n", index));
     }
   }
+
+  std::vector<FileDescriptor> device_descriptors;
 };
 
 TEST_P(CompatibilityTest, CrashedVolumeOpensWholeAndStaysWritable) {
@@ -53,7 +55,7 @@ TEST_P(CompatibilityTest, CrashedVolumeOpensWholeAndStaysWritable) {
   extract_volume(GetParam());
   const ProcessResult fsck = verify_data();
   ASSERT_EQ(fsck.exit_code, 0) << fsck.output << fsck.error_output;
-  EXPECT_LT(read_format_version(), kFormatVersion);
+  EXPECT_THAT(GetParam(), testing::StartsWith(fmt::format("version-{}", read_format_version())));
 
   start_cluster({.node_count = 2, .lock_server_count = 1});
   expect_all_files(0);
@@ -99,6 +101,30 @@ TEST_F(CompatibilityTest, ChecksumsOfVersion2AreUsedAndMaintained) {
   EXPECT_THROW(read_file(get_mount(0) / "new" / "7"), std::system_error);
 }
 
+// The archive was made with `--journal-size 8M`.
+TEST_F(CompatibilityTest, Version3VolumeOnARawDeviceGainsALogArea) {
+  if (geteuid() != 0 || try_open("/dev/loop-control", O_RDWR) != 0) {
+    GTEST_SKIP() << "loop devices are unavailable";
+  }
+  extract_volume("version-3-502501e2.tar.xz");
+  // Applies IMAGE.log, and leaves the journals of the crashed nodes.
+  run_checked_command(make_tandemfs_command({"restore", get_image_path()}));
+  const Path lun_path = get_directory() / "lun";
+  std::filesystem::rename(get_image_path(), lun_path);
+  std::filesystem::create_symlink(attach_loop_device(lun_path, kSectorBytes, device_descriptors),
+                                  get_image_path());
+  EXPECT_THAT(
+      run_checked_command(make_tandemfs_command({"fsck", "--repair", get_image_path()})).output,
+      testing::HasSubstr("reserved 16 MiB of the journals"));
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(1) / "added", "added");
+  EXPECT_GT(query_counter("block", "block.storage.logged_bytes"), 0);
+  kill_processes(list_process_names());
+  restart_processes();
+  expect_all_files(0);
+  EXPECT_EQ(read_file(get_mount(0) / "added"), "added");
+}
+
 // Version 1 could create no file on this volume. See tests/compatibility/make-fragmented-volume.
 TEST_F(CompatibilityTest, FreeSpaceOfAFragmentedVersion1VolumeBecomesUsable) {
   if (geteuid() != 0) {
@@ -130,7 +156,7 @@ TEST_F(CompatibilityTest, FreeSpaceOfAFragmentedVersion1VolumeBecomesUsable) {
 INSTANTIATE_TEST_SUITE_P(Releases, CompatibilityTest,
                          testing::Values("version-1.tar.xz", "version-1-features-0x7.tar.xz",
                                          "version-1-618acc0.tar.xz", "version-2.tar.xz",
-                                         "version-2-8ce94b6.tar.xz"));
+                                         "version-2-8ce94b6.tar.xz", "version-3-502501e2.tar.xz"));
 
 }  // namespace
 }  // namespace tandemfs

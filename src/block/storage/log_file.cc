@@ -1,6 +1,6 @@
 #include "block/storage/log_file.h"
 
-#include "block/storage/image_store.h"
+#include "block/storage/log_replay.h"
 
 namespace tandemfs {
 namespace {
@@ -41,11 +41,8 @@ Status check_log_present(LogLocation& location) {
 }
 
 Status recover_image(LogLocation& location) {
-  constexpr uint64_t kRecoveryCacheBytes = 128 * kMebibyte;
   if (const auto log = TRY(open_initialized_log(location, FileAccess::kReadWrite))) {
-    TRY(TRY(ImageStore::create(location.get_image(), log.get(),
-                               {.cache_bytes = kRecoveryCacheBytes}))
-            ->close());
+    TRY(apply_log_to_image(*log, location.get_image()));
   }
   return location.remove_log();
 }

@@ -1,5 +1,6 @@
 #include "block/storage/log_replay.h"
 
+#include "base/check.h"
 #include "base/counter.h"
 
 namespace tandemfs {
@@ -43,6 +44,16 @@ Result<uint64_t> load_log_into_cache(const LogReader& reader, BlockCache& cache)
         return Status();
       }));
   return has_overflowed ? replay_with_write_back(reader, cache) : head_position;
+}
+
+Status apply_log_to_image(File& log, File& image) {
+  constexpr uint64_t kCacheBytes = 128 * kMebibyte;
+  const std::optional<LogReader> reader = TRY(LogReader::open(log, image));
+  CHECK(reader);
+  const std::unique_ptr<BlockCache> cache = TRY(BlockCache::create(image, kCacheBytes));
+  const uint64_t head_position = TRY(load_log_into_cache(*reader, *cache));
+  TRY(cache->write_back_all());
+  return LogWriter::detach_applied_log(log, image, *reader, head_position);
 }
 
 }  // namespace tandemfs

@@ -9,4 +9,7 @@ namespace tandemfs {
 // ends. Writes to the image only if they do not all fit, and only after verifying the whole log.
 Result<uint64_t> load_log_into_cache(const LogReader& reader, BlockCache& cache);
 
+// Makes `image` complete without `log`, which is initialized.
+Status apply_log_to_image(File& log, File& image);
+
 }  // namespace tandemfs

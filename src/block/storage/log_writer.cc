@@ -55,12 +55,27 @@ Result<std::unique_ptr<LogWriter>> LogWriter::resume(File& log, File& image,
   }
   // Also with no write: a killed process may have written its last group without the flush.
   TRY(log.write_ranges_durably(writer->pending_writes_));
-  writer->head_position_ = head_position;
-  writer->open_position_ = head_position;
-  writer->tail_position_ = header.tail_position;
-  writer->stamp_ = TRY(read_image_stamp(image));
-  TRY(writer->attach_image());
+  TRY(writer->attach_existing_log(header.tail_position, head_position));
   return writer;
+}
+
+Status LogWriter::detach_applied_log(File& log, File& image, const LogReader& reader,
+                                     uint64_t head_position) {
+  // Before the stamp states it: a killed process may have written its last group without the flush.
+  TRY(log.sync());
+  TRY(image.sync());
+  LogWriter writer(log, image, reader.get_header(), /*pads_first_lap=*/false);
+  TRY(writer.attach_existing_log(head_position, head_position));
+  return writer.detach_image();
+}
+
+Status LogWriter::attach_existing_log(uint64_t tail_position, uint64_t head_position) {
+  head_position_ = head_position;
+  open_position_ = head_position;
+  tail_position_ = tail_position;
+  header_.tail_position = tail_position;
+  stamp_ = TRY(read_image_stamp(image_));
+  return attach_image();
 }
 
 Status LogWriter::attach_image() {

@@ -31,6 +31,11 @@ class LogWriter {
   static Result<std::unique_ptr<LogWriter>> resume(File& log, File& image, const LogReader& reader,
                                                    uint64_t head_position, bool pads_first_lap);
 
+  // For such a log whose records have all been written to the image: empties it and calls
+  // detach_image. It writes only the header, so an unwritable block of the ring stops nothing.
+  static Status detach_applied_log(File& log, File& image, const LogReader& reader,
+                                   uint64_t head_position);
+
   // Buffers all of `records`, or none and returns false if the next group or the ring is full.
   // Only with `may_use_reserve` can they take the last kLogReserveBytes of the ring.
   bool try_append(std::span<const Record> records, bool may_use_reserve = false);
@@ -83,6 +88,7 @@ class LogWriter {
   void add_ring_writes(uint64_t position, ByteSpan bytes);
   void add_parity_write(uint64_t position, ByteSpan group);
   Status attach_image();
+  Status attach_existing_log(uint64_t tail_position, uint64_t head_position);
   // Durably writes header_block_ with the current head position. Requires header_block_mutex_.
   Status write_header_block();
   // These require header_mutex_.

@@ -8,7 +8,7 @@
 #include <semaphore>
 #include <set>
 
-#include "block/storage/log_reader.h"
+#include "block/storage/log_replay.h"
 #include "block/storage/loop_device.h"
 #include "lossy_file.h"
 #include "test_support.h"
@@ -291,6 +291,37 @@ TEST_F(ImageStoreTest, CloseThatKeepsTheLogAbandonsTheCheckpoint) {
   EXPECT_EQ(get_counter("block.storage.checkpoints"), checkpoint_count);
   EXPECT_TRUE(
       std::ranges::equal(ByteSpan(recover_without_unsynced_writes()).subspan(kDataOffset), data));
+}
+
+TEST_F(ImageStoreTest, LogWithAnUnwritableBlockIsAppliedThroughAnyPowerLoss) {
+  open_store();
+  ASSERT_TRUE(write(kDataOffset, Bytes(2 * kBlockBytes, 1)));
+  ASSERT_TRUE(commit());
+  log.set_unwritable_offset(get_ring_offset(3 * kBlockBytes));
+  std::ignore = write(kDataOffset, Bytes(kBlockBytes, 2));
+  ASSERT_FALSE(commit());
+  store.reset();
+
+  // As after the exit of the server. The parity slot holds the group of the failed commit.
+  LossyDisk new_disk;
+  LossyFile new_image(new_disk, "image", image.get_visible_content());
+  LossyFile new_log(new_disk, "log", log.get_visible_content());
+  new_log.set_unwritable_offset(get_ring_offset(3 * kBlockBytes));
+  const auto expect_both_writes = [&](const Bytes& content) {
+    EXPECT_EQ(content[kDataOffset], 2);
+    EXPECT_EQ(content[kDataOffset + kBlockBytes], 1);
+  };
+  new_disk.on_request = [&](const File&, bool) {
+    for (const double probability : {0.0, 0.5, 1.0}) {
+      expect_both_writes(
+          require_value(recover(new_image.create_crash_content(crash_random, probability),
+                                new_log.create_crash_content(crash_random, probability))));
+    }
+    return Status();
+  };
+  ASSERT_TRUE(apply_log_to_image(new_log, new_image));
+  expect_both_writes(new_image.create_crash_content(crash_random, 0));
+  EXPECT_EQ(require_value(read_image_stamp(new_image)).run_id, 0);
 }
 
 TEST_F(ImageStoreTest, LogAreaCannotBeWrittenAndReadsAsZeros) {
