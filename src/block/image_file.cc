@@ -48,7 +48,7 @@ class ImageFile final : public OfflineImage {
     std::optional<LogArea> area = TRY(read_log_area(*image_));
     const bool is_superblock_lost = !area && options.find_log_area;
     if (is_superblock_lost) {
-      area = options.find_log_area(*this);
+      area = TRY(options.find_log_area(*this));
     }
     log_location_ = TRY(LogLocation::find(*image_, area));
     if (access == ImageAccess::kSalvage && ownership_ && TRY(is_salvaged_without_loss(*image_))) {
@@ -62,7 +62,7 @@ class ImageFile final : public OfflineImage {
       return load_intact_log();
     });
     if (status) {
-      return is_superblock_lost && area ? detect_erased_log(*area) : status;
+      return is_superblock_lost ? detect_erased_log(*area) : status;
     }
     const int code = status.error().code;
     if (access != ImageAccess::kSalvage || (!ownership_ && !log_location_->is_log_area())) {

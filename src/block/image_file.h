@@ -34,7 +34,7 @@ class OfflineImage : public BlockDevice {
 struct LogRecoveryOptions {
   bool restores_stamp = false;  // See LogReader::open.
   // Called if the superblock is invalid, with a device that lacks the log's writes.
-  std::function<std::optional<LogArea>(BlockDevice&)> find_log_area;
+  std::function<Result<LogArea>(BlockDevice&)> find_log_area;
 };
 
 // The device's calls block and never suspend. It includes the writes that a block server which

@@ -25,6 +25,7 @@ constexpr size_t kWorkerCount = 32;
 constexpr size_t kStreamWorkerCount = 4;
 
 constexpr std::chrono::milliseconds kOwnershipCheckInterval(100);
+constexpr std::chrono::milliseconds kReplayReportInterval(100);
 
 // One event loop with the connections that were assigned to it.
 class ServerThread {
@@ -250,8 +251,23 @@ class ThreadedImageServer final : public ImageServer {
     if (log_) {
       log_->set_write_gate(write_hold_.get());
     }
-    store_ = TRY(ImageStore::create(*image_, log_.get(), get_store_options(options)));
+    ImageStoreOptions store_options = get_store_options(options);
+    if (accepts_standby_) {
+      store_options.on_replay_progress = create_replay_reporter();
+    }
+    store_ = TRY(ImageStore::create(*image_, log_.get(), store_options));
     return {};
+  }
+
+  // A failed write costs at most a fence.
+  std::function<void()> create_replay_reporter() {
+    return [this, report_time = WriteLease::read_clock()]() mutable {
+      if (const Instant now = WriteLease::read_clock(); now >= report_time + kReplayReportInterval) {
+        report_time = now;
+        std::ignore = write_sector_struct(*image_, kReplayProgressOffset,
+                                          now.time_since_epoch().count(), Durability::kVolatile);
+      }
+    };
   }
 
   // No node is admitted to an image that the cluster refuses. Recording that boot would make the

@@ -51,8 +51,8 @@ Result<RepairReport> check_or_repair_image(Arguments arguments) {
   LogRecoveryOptions log_options{.restores_stamp = arguments.should_restore_stamp};
   if (arguments.should_repair) {
     log_options.find_log_area = [&](BlockDevice& device) {
-      const Result<LoadedSuperblock> loaded = loop.run(load_superblock(device, arguments.options));
-      return loaded ? std::optional(loaded->superblock.get_log_area()) : std::nullopt;
+      return add_image_context(path, loop.run(load_superblock(device, arguments.options)))
+          .map([](const LoadedSuperblock& loaded) { return loaded.superblock.get_log_area(); });
     };
   }
   const auto device = TRY(open_image_file(

@@ -143,7 +143,7 @@ Bytes encode_superblock(const Superblock& superblock);
 Result<Superblock> decode_superblock(ByteSpan sector, uint64_t device_bytes);
 
 // Also accepts a pending repair and a newer format, so that their log is not overlooked. Returns
-// nullopt unless `sector` is a superblock whose slots fit in `device_bytes`.
+// nullopt for an invalid superblock, and for a volume with a log area that exceeds `device_bytes`.
 std::optional<LogArea> decode_log_area(ByteSpan sector, uint64_t device_bytes);
 
 // How many of a volume's `chunk_count` chunks belong to `region`; 0 beyond the volume.

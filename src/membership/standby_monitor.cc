@@ -93,8 +93,9 @@ void StandbyMonitor::track_progress(const SharedVolumeState& state) {
   // What has delayed this host's read may have delayed the owner too.
   const bool was_delayed =
       now - std::exchange(previous_poll_time_, now) > timing_.standby_timeout / 2;
-  if (!previous_state_ || !is_same_host_boot(previous_state_->owner, state.owner)) {
-    // A new owner may wait for its predecessor's lease before it serves.
+  if (!previous_state_ || !is_same_host_boot(previous_state_->owner, state.owner) ||
+      previous_state_->replay_progress != state.replay_progress) {
+    // A new owner may wait for its predecessor's lease, and replays the log, before it serves.
     earliest_takeover_time_ = now + kTakeoverDelay + timing_.standby_timeout;
   } else if (get_record_version(*previous_state_) != get_record_version(state)) {
     progress_time_ = now;

@@ -27,6 +27,7 @@ struct SharedVolumeState {
   uint64_t volume_id = 0;
   uint64_t incarnation = 0;
   std::optional<ViewRecord> view_record;  // nullopt if it is torn or corrupt.
+  uint64_t replay_progress = 0;           // See kReplayProgressOffset.
   bool is_owner_local = false;            // The owner is an earlier process of this host.
 
   bool needs_fence() const { return !owner.is_released() && !is_owner_local; }

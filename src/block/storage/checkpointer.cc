@@ -34,14 +34,19 @@ constexpr double kPlannedFraction = 0.8;
 // Under a light load, these bound the time for which the image lags behind the log.
 constexpr auto kMaxStartInterval = 10s;
 constexpr auto kMaxSweepTime = 5s;
+// Replaces both for a log that a standby replays while all callers wait. The device has written its
+// groups, their parity and their blocks within twice this time, so whatever its bandwidth is, it
+// reads the groups in about this time.
+constexpr auto kSharedLogInterval = 600ms;
 constexpr auto kRetryInterval = 1s;
 
 // Spreads a sweep evenly over the log space, the cache space or the time that it may use.
 class SweepPacer {
  public:
-  SweepPacer(const BlockCache& cache, const LogWriter& log)
+  SweepPacer(const BlockCache& cache, const LogWriter& log, Duration max_time)
       : cache_(cache),
         log_(log),
+        max_time_(max_time),
         start_position_(log.get_head_position()),
         free_log_bytes_(log.get_tail_position() + log.get_ring_bytes() - start_position_) {}
 
@@ -55,13 +60,14 @@ class SweepPacer {
                      double(free_log_bytes_ - kLogReserveBytes),
                  cache_.get_queued_fraction() / (1 - kCacheStartFraction));
     const double time_fraction =
-        std::chrono::duration<double>(Clock::now() - start_time_) / kMaxSweepTime;
+        std::chrono::duration<double>(Clock::now() - start_time_) / max_time_;
     return std::min(std::max(space_fraction / kPlannedFraction, time_fraction), 1.0);
   }
 
  private:
   const BlockCache& cache_;
   const LogWriter& log_;
+  const Duration max_time_;
   const uint64_t start_position_;
   const uint64_t free_log_bytes_;
   const Clock::time_point start_time_ = Clock::now();
@@ -95,10 +101,12 @@ struct Checkpointer::Sweep {
   std::vector<uint64_t> failed_offsets;
 };
 
-Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer)
+Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer, bool has_shared_log)
     : cache_(cache),
       log_(log),
       committer_(committer),
+      max_start_interval_(has_shared_log ? kSharedLogInterval : kMaxStartInterval),
+      max_sweep_time_(has_shared_log ? kSharedLogInterval : kMaxSweepTime),
       helper_pool_(kMaxWorkerCount - 1),
       thread_([this] { run_checkpoints(); }) {}
 
@@ -119,7 +127,7 @@ void Checkpointer::run_checkpoints() {
   for (auto start_time = Clock::now(); sleep_briefly(5ms);) {
     const uint64_t used_bytes = log_.get_head_position() - log_.get_tail_position();
     const auto interval = Clock::now() - start_time;
-    const bool is_due = used_bytes >= (interval < kMaxStartInterval ? start_bytes : 1) ||
+    const bool is_due = used_bytes >= (interval < max_start_interval_ ? start_bytes : 1) ||
                         cache_.get_queued_fraction() >= kCacheStartFraction;
     if (has_failed ? interval < kRetryInterval : !is_due) {
       continue;
@@ -195,7 +203,7 @@ void Checkpointer::run_sweep_worker(Sweep& sweep, size_t worker_index) {
 Status Checkpointer::run_checkpoint() {
   const uint64_t start_position = log_.get_head_position();
   inject_delay();
-  Sweep sweep{cache_.take_queued_offsets(), SweepPacer(cache_, log_)};
+  Sweep sweep{cache_.take_queued_offsets(), SweepPacer(cache_, log_, max_sweep_time_)};
   run_sweep_worker(sweep, 0);
   if (is_abandoned_) {
     return {};

@@ -24,7 +24,8 @@ inline constexpr size_t kMaxUnwritableBlockCount = kLogReserveBytes / (2 * kBloc
 // Thread-safe.
 class Checkpointer {
  public:
-  Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer);
+  // With `has_shared_log`, the log holds about a second of writes at most.
+  Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer, bool has_shared_log);
   ~Checkpointer() { is_stopping_ = true; }
 
   // Ends the running sweep without moving the log's tail. The cache can then no longer be written
@@ -51,6 +52,8 @@ class Checkpointer {
   BlockCache& cache_;
   LogWriter& log_;
   GroupCommitter& committer_;
+  const Duration max_start_interval_;
+  const Duration max_sweep_time_;
   mutable std::mutex status_mutex_;
   Status status_;  // Guarded by status_mutex_.
   std::atomic<bool> is_stopping_ = false;

@@ -21,11 +21,12 @@ constexpr uint64_t kEagerCommitBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxUnbackedRangeBytes = 128 * kKibibyte;
 
 Result<std::unique_ptr<LogWriter>> open_log(File& log, File& image, BlockCache& cache,
-                                            bool pads_first_lap) {
-  const std::optional<LogReader> reader = TRY(LogReader::open(log, image));
+                                            bool pads_first_lap, const std::function<void()>& on_replay_progress) {
+  std::optional<LogReader> reader = TRY(LogReader::open(log, image));
   if (!reader) {
     return LogWriter::create(log, image, pads_first_lap);
   }
+  reader->set_progress_callback(on_replay_progress);
   const auto start_time = std::chrono::steady_clock::now();
   const uint64_t head_position = TRY(load_log_into_cache(*reader, cache));
   spdlog::info("replayed {} bytes of {} in {} ms",
@@ -36,8 +37,7 @@ Result<std::unique_ptr<LogWriter>> open_log(File& log, File& image, BlockCache& 
 
 }  // namespace
 
-Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log,
-                                                       ImageStoreOptions options) {
+Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log, const ImageStoreOptions& options) {
   TRY(image.sync());  // Nothing that this process serves may be undone by a power loss.
   std::unique_ptr<BlockCache> cache = TRY(BlockCache::create(image, options.cache_bytes));
   std::unique_ptr<LogWriter> writer;
@@ -45,14 +45,14 @@ Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log,
   if (log != nullptr) {
     // Where replies are held, only the slowest commits show in them.
     const bool pads_first_lap = options.min_commit_interval == Duration::zero() && !has_shared_log;
-    writer = TRY(open_log(*log, image, *cache, pads_first_lap));
+    writer = TRY(open_log(*log, image, *cache, pads_first_lap, options.on_replay_progress));
   }
   return std::unique_ptr<ImageStore>(
       new ImageStore(image, std::move(cache), std::move(writer), options, has_shared_log));
 }
 
 ImageStore::ImageStore(File& image, std::unique_ptr<BlockCache> cache,
-                       std::unique_ptr<LogWriter> log, ImageStoreOptions options,
+                       std::unique_ptr<LogWriter> log, const ImageStoreOptions& options,
                        bool has_shared_log)
     : image_(image),
       is_read_only_(options.is_read_only),
@@ -63,7 +63,7 @@ ImageStore::ImageStore(File& image, std::unique_ptr<BlockCache> cache,
       committer_("block-commit", [this] { return commit(); }, options.min_commit_interval) {
   if (log_) {
     image_syncer_.emplace("block-sync", [this] { return log_->sync_image(); }, Duration::zero());
-    checkpointer_.emplace(*cache_, *log_, committer_);
+    checkpointer_.emplace(*cache_, *log_, committer_, has_shared_log_);
   }
 }
 

@@ -19,6 +19,7 @@ struct ImageStoreOptions {
   Duration min_commit_interval{};
   bool is_read_only = false;
   LogArea log_area;  // Reserved like kReservedAreaBegin, also while it holds no log.
+  std::function<void()> on_replay_progress = [] {};  // Called by `create`, for each group.
 };
 
 // Thread-safe. After a sync has failed, every call fails. Destruction without `close` loses the
@@ -27,7 +28,7 @@ class ImageStore {
  public:
   // `log` is null for DurabilityMode::kGroupSync. A log that has records is continued.
   static Result<std::unique_ptr<ImageStore>> create(File& image, File* log,
-                                                    ImageStoreOptions options = {});
+                                                    const ImageStoreOptions& options = {});
 
   uint64_t get_size() const { return round_down(image_.get_size(), kSectorBytes); }
   // A commit makes durable every write that returned before it started.
@@ -67,7 +68,7 @@ class ImageStore {
 
  private:
   ImageStore(File& image, std::unique_ptr<BlockCache> cache, std::unique_ptr<LogWriter> log,
-             ImageStoreOptions options, bool has_shared_log);
+             const ImageStoreOptions& options, bool has_shared_log);
 
   // Calls `visit(begin, end)` for each part of a range that belongs to the block server.
   template <typename Visitor>

@@ -31,6 +31,7 @@ class LogLayout {
 
   bool has_parity() const { return lane_stride_bytes_ != 0; }
   uint64_t get_ring_bytes() const { return ring_bytes_; }
+  uint64_t get_gap_bytes() const { return lane_stride_bytes_ - ring_bytes_ / kLogLaneCount; }
   uint64_t get_file_offset(uint64_t position) const;
   static uint64_t get_slot_offset(uint64_t slot_index) {
     return kBlockBytes + slot_index * kParitySlotBytes;

@@ -26,7 +26,7 @@ class SidecarLocation final : public LogLocation {
         "--salvage-log to give up its writes",
         get_image().get_path().string(), path_.string(),
         is_area_known_ ? ""
-                       : "the superblock, which locates the log of a raw device, is invalid, so "
+                       : "the superblock, which locates the log of a raw device, is invalid or exceeds it, so "
                          "first run fsck --repair. If that fails, ");
   }
 

@@ -261,7 +261,9 @@ Result<std::optional<LogReader>> LogReader::open(File& log, File& image, bool re
 Status LogReader::load_parity_slots(const ImageStamp& stamp) {
   for (uint64_t index = 0; layout_.has_parity() && index < kParitySlotCount; ++index) {
     const uint64_t offset = LogLayout::get_slot_offset(index);
-    const auto descriptor = TRY(read_sector_struct<ParityDescriptor>(*log_, offset));
+    std::array<uint8_t, kBlockBytes> block;
+    TRY(read_log(offset, block));
+    const auto descriptor = *ByteReader(block).read_struct<ParityDescriptor>();
     const auto [checksum, position, group_bytes] = descriptor;
     if (descriptor == make_parity_descriptor(stamp.run_id, position, group_bytes) &&
         (position | group_bytes) % kBlockBytes == 0 && group_bytes != 0 &&
@@ -281,7 +283,7 @@ Status LogReader::reconstruct_group(const ParityDescriptor& descriptor, uint64_t
     return {};
   }
   Bytes parity(get_lane_parity_bytes(descriptor.group_bytes));
-  TRY(log_->read(parity_offset, parity));
+  TRY(read_log(parity_offset, parity));
   for (uint64_t lane_index = 0; lane_index < kLogLaneCount; ++lane_index) {
     Bytes group = stored_group;
     reconstruct_lane(group, descriptor.position, lane_index, parity);
@@ -375,7 +377,35 @@ Result<uint64_t> LogReader::read_durable_position(const ImageStamp& stamp) const
 }
 
 Status LogReader::read_ring(uint64_t position, std::span<uint8_t> output) const {
-  return layout_.visit_ring_range(position, output, std::bind_front(&File::read, log_));
+  return layout_.visit_ring_range(position, output, std::bind_front(&LogReader::read_log, this));
+}
+
+Status LogReader::read_log(uint64_t offset, std::span<uint8_t> output) const {
+  Status status = log_->read(offset, output);
+  // A disk reports a medium error as ENODATA.
+  if (status || !layout_.has_parity() ||
+      (status.error().code != EIO && status.error().code != ENODATA)) {
+    return status;
+  }
+  if (output.size() > kBlockBytes) {
+    for (uint64_t done = 0; done < output.size(); done += kBlockBytes) {
+      TRY(read_log(offset + done, output.subspan(done, kBlockBytes)));
+    }
+    return {};
+  }
+  UnreadableRange& range = *unreadable_range_;
+  const std::lock_guard lock(range.mutex);
+  range.begin = std::min(range.begin, offset);
+  range.end = std::max(range.end, offset + kBlockBytes);
+  if (range.end - range.begin > layout_.get_gap_bytes()) {
+    return make_error(EIO, fmt::format("the intent log is unreadable at its offsets {} and {}: {}",
+                                       range.begin, range.end - kBlockBytes,
+                                       status.error().to_string()));
+  }
+  spdlog::warn("the intent log is unreadable at its offset {}: {}", offset,
+               status.error().to_string());
+  std::ranges::fill(output, 0);
+  return {};
 }
 
 Result<uint64_t> LogReader::visit_records(const RecordVisitor& visit) const {
@@ -414,6 +444,7 @@ Result<uint64_t> LogReader::visit_records(const RecordVisitor& visit) const {
 
 Status LogReader::visit_group(uint64_t position, ByteSpan group, const ImageStamp& stamp,
                               const RawVisitor& visit) const {
+  on_progress_();
   for (ByteReader reader(group.subspan(sizeof(LogGroupHeader))); !reader.empty();) {
     auto record = reader.read_struct<LogRecordHeader>();
     if (!record) {

@@ -37,6 +37,9 @@ class LogReader {
   // As visit_records, but in one pass: it visits every record, and may fail after some visits.
   Result<uint64_t> scan_records(const RawVisitor& visit) const;
 
+  // `callback` runs before each group is visited.
+  void set_progress_callback(std::function<void()> callback) { on_progress_ = std::move(callback); }
+
   const LogHeader& get_header() const { return header_; }
   // The stamp that the image lacks, if `open` has restored it.
   const std::optional<ImageStamp>& get_restored_stamp() const { return restored_stamp_; }
@@ -53,6 +56,10 @@ class LogReader {
   LogReader(File& log, File& image, const LogHeader& header)
       : log_(&log), image_(&image), header_(header), layout_(header) {}
 
+  // Reads zeros for unreadable blocks, as long as all of them are at one location. The checksums
+  // and the parity then treat them like any damage there. More could hide the end of the log.
+  Status read_log(uint64_t offset, std::span<uint8_t> output) const;
+
   Status load_parity_slots(const ImageStamp& stamp);
   Status reconstruct_group(const ParityDescriptor& descriptor, uint64_t parity_offset);
   // The position up to which the commit record, a parity slot or `stamp` states that the log was
@@ -64,7 +71,14 @@ class LogReader {
                      const RawVisitor& visit) const;
   tl::unexpected<Error> make_corruption_error(uint64_t position) const;
 
+  struct UnreadableRange {
+    std::mutex mutex;
+    uint64_t begin = UINT64_MAX;
+    uint64_t end = 0;
+  };
+
   File* log_;
+  std::shared_ptr<UnreadableRange> unreadable_range_ = std::make_shared<UnreadableRange>();
   File* image_;
   LogHeader header_;
   LogLayout layout_;
@@ -73,6 +87,7 @@ class LogReader {
   std::map<uint64_t, Bytes> reconstructed_groups_;
   std::vector<uint64_t> salvaged_positions_;  // Ascending. Empty except after open_damaged.
   bool has_lost_groups_ = false;
+  std::function<void()> on_progress_ = [] {};
 };
 
 }  // namespace tandemfs

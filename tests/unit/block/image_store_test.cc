@@ -8,6 +8,7 @@
 #include <semaphore>
 #include <set>
 
+#include "block/storage/log_area_file.h"
 #include "block/storage/log_replay.h"
 #include "block/storage/loop_device.h"
 #include "lossy_file.h"
@@ -322,6 +323,44 @@ TEST_F(ImageStoreTest, LogWithAnUnwritableBlockIsAppliedThroughAnyPowerLoss) {
   ASSERT_TRUE(apply_log_to_image(new_log, new_image));
   expect_both_writes(new_image.create_crash_content(crash_random, 0));
   EXPECT_EQ(require_value(read_image_stamp(new_image)).run_id, 0);
+}
+
+TEST_F(ImageStoreTest, UnreadableBlocksOfTheLogAtOneLocationCountAsDamage) {
+  open_store();
+  for (uint8_t value = 1; value <= 4; ++value) {  // Each group takes two blocks.
+    ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, value)));
+    ASSERT_TRUE(commit());
+  }
+  store.reset();
+  const auto replay = [&](std::vector<uint64_t> unreadable_offsets) -> Result<uint8_t> {
+    LossyDisk new_disk;
+    LossyFile new_image(new_disk, "image", image.get_visible_content());
+    LossyFile new_log(new_disk, "log", log.get_visible_content());
+    new_log.set_unreadable_offsets(std::move(unreadable_offsets));
+    TRY(replay_log(new_log, new_image));
+    return new_image.get_visible_content()[kDataOffset];
+  };
+  const uint64_t last_group_offset = get_ring_offset(6 * kBlockBytes);
+  const uint64_t last_slot_offset = LogLayout::get_slot_offset(1);
+  for (const uint64_t offset : {get_ring_offset(kMebibyte), last_group_offset, last_slot_offset}) {
+    EXPECT_EQ(replay({offset}), 4) << offset;
+  }
+  EXPECT_EQ(get_error_code(replay({get_ring_offset(0)})), EUCLEAN);
+  EXPECT_EQ(get_error_code(replay({last_group_offset, last_slot_offset})), EIO);
+}
+
+TEST_F(ImageStoreTest, SharedLogIsCheckpointedBeforeAnotherOne) {
+  LossyFile device(disk, "device", Bytes(kImageBytes + kMinLogBytes));
+  const auto area = open_log_area_file(device, {kImageBytes, kMinLogBytes, kMinLogBytes, 1});
+  open_store();
+  ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, 1)));
+  const auto shared_store = require_value(ImageStore::create(device, area.get()));
+  ASSERT_TRUE(shared_store->write_some(kDataOffset, Bytes(kBlockBytes, 1)));
+  const auto get_tail_position = [](File& file) {
+    return require_value(read_sector_struct<LogHeader>(file, 0)).tail_position;
+  };
+  ASSERT_TRUE(wait_until([&] { return get_tail_position(*area) > 0; }));
+  EXPECT_EQ(get_tail_position(log), 0);
 }
 
 TEST_F(ImageStoreTest, LogAreaCannotBeWrittenAndReadsAsZeros) {

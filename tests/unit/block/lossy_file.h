@@ -43,6 +43,8 @@ class LossyFile final : public File {
   void set_allocated_bytes(uint64_t byte_count) { allocated_bytes_ = byte_count; }
   // Each write that includes `offset` fails with EIO.
   void set_unwritable_offset(uint64_t offset) { unwritable_offset_ = offset; }
+  // Each read that includes one of `offsets` fails with EIO. Not thread-safe.
+  void set_unreadable_offsets(std::vector<uint64_t> offsets) { unreadable_offsets_ = std::move(offsets); }
   // A durable write by another host. Lock the disk's mutex first.
   void overwrite(uint64_t offset, ByteSpan data) {
     std::ranges::copy(data, &visible_[offset]);
@@ -56,6 +58,11 @@ class LossyFile final : public File {
   uint64_t get_size() const override { return visible_.size(); }
 
   Status read(uint64_t offset, std::span<uint8_t> output) override {
+    for (const uint64_t unreadable_offset : unreadable_offsets_) {
+      if (offset <= unreadable_offset && unreadable_offset < offset + output.size()) {
+        return make_error(EIO);
+      }
+    }
     std::unique_lock lock(disk_.mutex);
     std::copy_n(&visible_[offset], output.size(), output.data());
     lock.unlock();
@@ -124,6 +131,7 @@ class LossyFile final : public File {
   std::filesystem::path path_;
   std::atomic<uint64_t> allocated_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> unwritable_offset_ = UINT64_MAX;
+  std::vector<uint64_t> unreadable_offsets_;
   Bytes visible_;
   Bytes durable_;
   std::map<uint64_t, std::vector<std::array<uint8_t, kSectorBytes>>> unsynced_sectors_;

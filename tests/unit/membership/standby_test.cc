@@ -36,7 +36,7 @@ class StandbyMonitorTest : public testing::TestWithParam<uint64_t> {
         cluster.disk.get_simulated_disk().read_immediately(kViewRecordOffset, kBlockBytes);
     const uint64_t volume_id = cluster.disk.get_superblock().volume_id;
     SharedVolumeState state{owner, volume_id, cluster.disk.get_incarnation(),
-                            decode_view_record(block, volume_id)};
+                            decode_view_record(block, volume_id), replay_progress};
     return replacement_state.value_or(state);
   }
 
@@ -78,6 +78,7 @@ class StandbyMonitorTest : public testing::TestWithParam<uint64_t> {
   TestCluster cluster{3, GetParam()};
   SimulatedProcess* standby = nullptr;
   OwnerRecord owner{.token = 1, .state = OwnerState::kOwned, .accepts_standby = 1};
+  uint64_t replay_progress = 0;
   std::optional<SharedVolumeState> replacement_state;
   std::optional<TakeoverCause> cause;
 };
@@ -86,6 +87,15 @@ TEST_P(StandbyMonitorTest, KilledOwnerIsReplaced) {
   cluster.get_array().kill();
   expect_failover_within(2500ms);
   EXPECT_EQ(cause, TakeoverCause::kSilentOwner);
+}
+
+TEST_P(StandbyMonitorTest, OwnerIsReplacedOnlyOnceItsReplayStopsAdvancing) {
+  cluster.get_array().kill();
+  for (; replay_progress < 40; ++replay_progress) {
+    cluster.run_for(500ms);
+  }
+  EXPECT_FALSE(cause);
+  EXPECT_TRUE(wait_for_failover(6s));
 }
 
 TEST_P(StandbyMonitorTest, PausedOwnerIsReplacedBeforeItsConnectionsTimeOut) {
