@@ -183,7 +183,8 @@ bool decode_extents(ByteSpan bytes, size_t capacity_bytes, ExtentList& entries) 
       return false;
     }
     bytes = bytes.subspan(sizeof(ExtentHeader));
-    const bool is_packed = header->block_count > kPackedCountBit;
+    const bool is_packed = header->block_count > kPackedCountBit &&
+                           header->block_count <= kPackedCountBit + kChecksumGroupBlockCount;
     Extent& entry = entries.emplace_back(
         is_packed
             ? Extent{header->file_block, header->address, header->block_count - kPackedCountBit,
