@@ -85,6 +85,7 @@ tandemfs_channel* tandemfs_open_channel(int directory) {
       static_cast<tandemfs_channel*>(copy ? std::malloc(sizeof(tandemfs_channel)) : nullptr);
   if (channel != nullptr) {
     std::construct_at(channel)->node = {open_control_file(copy.get()), read_umask()};
+    create_copy_lock(channel->node);
     channel->directory = std::move(copy);
   }
   return channel;

@@ -1,6 +1,7 @@
 #include "library/node_client.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -49,15 +50,30 @@ size_t count_attribute_bytes(const Operation& operation) {
   return has_valid_times ? byte_count : kMaxBatchRequestBytes + 1;
 }
 
+// Waits until the node no longer writes to the buffer of `get`.
+void wait_for_copy(const FileDescriptor& copy_lock, const Operation& get) {
+  struct flock64 range{
+      .l_type = F_WRLCK,
+      .l_whence = SEEK_SET,
+      .l_start = static_cast<off64_t>(reinterpret_cast<uintptr_t>(get.buffer)),
+      .l_len = static_cast<off64_t>(std::clamp<uint64_t>(get.size, 1, INT64_MAX / 2))};
+  TEMP_FAILURE_RETRY(fcntl64(copy_lock.get(), F_OFD_SETLKW, &range));
+  range.l_type = F_UNLCK;
+  fcntl64(copy_lock.get(), F_OFD_SETLK, &range);
+}
+
 class Request {
  public:
+  explicit Request(const NodeConnection& node) : node_(node) {}
+
   bool empty() const { return operation_count_ == 0; }
 
   // Returns false if `operation` does not fit.
   bool add_operation(Operation& operation) {
+    const bool is_get = operation.kind == TANDEMFS_GET;
     const size_t byte_count = sizeof(BatchOperationHeader) + std::strlen(operation.name) +
-                              count_attribute_bytes(operation);
-    if (operation_count_ == kMaxBatchRequestOperationCount ||
+                              count_attribute_bytes(operation) + (is_get ? sizeof(CopyLock) : 0);
+    if ((is_get && !node_.copy_lock_file) || operation_count_ == kMaxBatchRequestOperationCount ||
         header_bytes_ + byte_count > kMaxBatchRequestBytes) {
       return false;
     }
@@ -67,7 +83,7 @@ class Request {
     return true;
   }
 
-  void send(const FileDescriptor& control, uint32_t umask) {
+  void send(uint32_t umask) {
     append_struct(BatchHeader{static_cast<uint32_t>(operation_count_), umask});
     const std::span operations(operations_, operation_count_);
     for (const Operation* const operation : operations) {
@@ -75,11 +91,20 @@ class Request {
       append_operation(*operation,
                        /*is_inline=*/header_bytes_ + body_bytes_ <= kMaxBatchRequestBytes);
     }
-    const int error = get_error(ioctl(control.get(), make_batch_ioctl_command(length_), buffer_));
+    const int error =
+        get_error(ioctl(node_.control.get(), make_batch_ioctl_command(length_), buffer_));
+    if (error == ECONNABORTED && node_.copy_lock_file) {
+      fcntl(node_.copy_lock_file.get(), F_ADD_SEALS, F_SEAL_SEAL);
+    }
     for (size_t index = 0; index < operations.size(); ++index) {
       BatchResult result{.error = error};
       if (error == 0) {
         std::memcpy(&result, &buffer_[index * sizeof(result)], sizeof(result));
+      }
+      // A node that stops declines a get whose copy lasts.
+      if ((result.error == ECONNABORTED || result.error == kNeedsSystemCalls) &&
+          operations[index]->kind == TANDEMFS_GET) {
+        wait_for_copy(node_.copy_lock_file, *operations[index]);
       }
       operations[index]->error =
           needs_system_calls(result.error) ? kNeedsSystemCalls : result.error;
@@ -128,11 +153,15 @@ class Request {
       header.address = reinterpret_cast<uintptr_t>(operation.data);
       header.size = operation.size;
     } else if (operation.kind == TANDEMFS_GET) {
+      header.flags = BatchOperationHeader::kHasCopyLock;
       header.address = reinterpret_cast<uintptr_t>(operation.buffer);
       header.size = operation.size;
     }
     append_struct(header);
     append_bytes(operation.name, header.name_bytes);
+    if (operation.kind == TANDEMFS_GET) {
+      append_struct(node_.copy_lock);
+    }
     if (const tandemfs_attributes* const attributes = find_attributes(operation)) {
       append_attributes(*attributes);
     }
@@ -141,6 +170,7 @@ class Request {
     }
   }
 
+  const NodeConnection& node_;
   Operation* operations_[kMaxBatchRequestOperationCount];
   size_t operation_count_ = 0;
   size_t header_bytes_ = sizeof(BatchHeader);  // All but the inline bodies.
@@ -182,12 +212,21 @@ FileDescriptor open_control_file(int directory) {
       openat(directory, path, O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY));
 }
 
+void create_copy_lock(NodeConnection& node) {
+  FileDescriptor file(
+      node.control ? memfd_create("tandemfs-copy-lock", MFD_CLOEXEC | MFD_ALLOW_SEALING) : -1);
+  if (struct stat status{}; file && fstat(file.get(), &status) == 0) {
+    node.copy_lock = {file.get(), static_cast<uint32_t>(status.st_ino)};
+    node.copy_lock_file = std::move(file);
+  }
+}
+
 void send_operations(const NodeConnection& node, Operations operations) {
   const std::optional<uint32_t> umask =
       node.control ? select_umask(node, operations) : std::nullopt;
   // Each repetition follows a restart of the node, in which another operation has finished.
   while (true) {
-    Request request;
+    Request request(node);
     for (Operation& operation : operations) {
       if (operation.error != kNeedsRequest || (umask && request.add_operation(operation))) {
         continue;
@@ -200,7 +239,7 @@ void send_operations(const NodeConnection& node, Operations operations) {
     if (request.empty()) {
       return;
     }
-    request.send(node.control, *umask);
+    request.send(*umask);
   }
 }
 

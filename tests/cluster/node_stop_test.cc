@@ -146,7 +146,7 @@ TEST_F(NodeStopTest, StopEndsAPutWhosePageFaultLasts) {
   EXPECT_THAT(list_names(get_mount(0)), testing::IsEmpty());
 }
 
-TEST_F(NodeStopTest, AbortEndsACopyThatHasStarted) {
+TEST_F(NodeStopTest, AbortedGetReturnsOnlyAfterACopyThatHasStarted) {
   Subprocess& node = start_cluster_with_child_node();
   write_file(get_mount(0) / "file", std::string(2 * kMebibyte, 'f'));
   const auto buffer = std::make_shared<std::string>(2 * kMebibyte, 'b');
@@ -154,10 +154,12 @@ TEST_F(NodeStopTest, AbortEndsACopyThatHasStarted) {
   const BackgroundCall call = start_operation(TANDEMFS_GET, buffer);
   ASSERT_TRUE(wait_for_page_fault(faults));
   abort_connection();
-  ASSERT_EQ(wait_for_result(call), ECONNABORTED);
+  EXPECT_EQ(wait_for_result(call, 500ms), kStillBlocked);
   faults = FileDescriptor();
+  ASSERT_EQ(wait_for_result(call), ECONNABORTED);
+  std::ranges::fill(*buffer, 'b');
   ASSERT_EQ(node.wait_for_exit(60s).exit_code, 1);
-  EXPECT_INTERMITTENT_BUG(822, (*buffer)[kMebibyte / 2] == 'b');
+  EXPECT_EQ(buffer->find('f'), std::string::npos);
 }
 
 TEST_F(NodeStopTest, AbortedPutHasNoLaterEffect) {

@@ -39,6 +39,7 @@ void check_request(ByteSpan input) {
     // The copies show the sanitizer a view that exceeds the input.
     byte_count += sizeof(BatchOperationHeader) + std::string(operation.name).size() +
                   std::string(as_string_view(operation.inline_body)).size() +
+                  (operation.copy_lock ? sizeof(CopyLock) : 0) +
                   (operation.attributes ? count_attribute_bytes(*operation.attributes) : 0);
   }
   CHECK(byte_count == input.size());

@@ -59,6 +59,15 @@ struct Item : BatchResult {
            : is_get()                                    ? file_size
                                                          : operation->size;
   }
+  // To the buffer of a get, from `offset`.
+  MemoryTransfer make_write_transfer(uint64_t offset, Bytes data = {}) const {
+    MemoryTransfer transfer{
+        .is_write = true, .address = operation->address + offset, .data = std::move(data)};
+    if (const std::optional<CopyLock> lock = operation->copy_lock) {
+      transfer.copy_lock = MemoryTransfer::LockFile{lock->descriptor, lock->inode_number};
+    }
+    return transfer;
+  }
   bool needs_parts() const { return get_transfer_bytes() > kMaxSinglePutBytes; }
 
   const BatchOperation* operation = nullptr;
@@ -227,8 +236,7 @@ class Batch : boost::noncopyable {
       MemoryTransfer* transfer = nullptr;
       if (item->get_transfer_bytes() != 0 && item->is_get()) {
         gets.push_back(item);
-        transfer = &contents.emplace_back(
-            MemoryTransfer{.is_write = true, .address = item->operation->address});
+        transfer = &contents.emplace_back(item->make_write_transfer(0));
       } else if (item->get_transfer_bytes() != 0) {
         transfer = &*next_body++;
       }
@@ -312,10 +320,8 @@ class Batch : boost::noncopyable {
   Task<Status> get_in_parts(Item& item) const {
     for (uint64_t offset = 0; offset < item.file_size;) {
       Bytes part = CO_TRY(co_await read_part(item, offset));
-      const uint64_t address = item.operation->address + offset;
-      offset += part.size();
-      CO_TRY(
-          co_await transfer_part({.is_write = true, .address = address, .data = std::move(part)}));
+      const uint64_t part_offset = std::exchange(offset, offset + part.size());
+      CO_TRY(co_await transfer_part(item.make_write_transfer(part_offset, std::move(part))));
     }
     co_return {};
   }

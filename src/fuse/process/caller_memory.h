@@ -7,6 +7,7 @@
 
 #include <boost/noncopyable.hpp>
 #include <memory>
+#include <optional>
 #include <semaphore>
 
 #include "base/bytes.h"
@@ -15,8 +16,15 @@
 namespace tandemfs {
 
 struct MemoryTransfer {
+  // See CopyLock in fuse/protocol/batch_ioctl_protocol.h.
+  struct LockFile {
+    int32_t descriptor = -1;
+    uint32_t inode_number = 0;
+  };
+
   bool is_write = false;  // To the caller's memory.
   uint64_t address = 0;
+  std::optional<LockFile> copy_lock;
   Bytes data;
   bool has_succeeded = false;
 };
@@ -33,7 +41,8 @@ class CallerMemory : boost::noncopyable {
   ~CallerMemory() { slots_.release(); }
 
   uint64_t get_capacity() const { return capacity_bytes_; }
-  // Respects the protection of the caller's mappings.
+  // Respects the protection of the caller's mappings. All `transfers` take the copy lock of the
+  // first. After a cancellation, they run only if they have that lock already.
   Task<std::vector<MemoryTransfer>> run_transfers(std::vector<MemoryTransfer> transfers) const;
 
  private:

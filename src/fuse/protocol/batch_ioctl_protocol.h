@@ -7,6 +7,8 @@
 // BatchOperationHeader, the name, the attributes, and an inline body. The attributes are empty, or
 // BatchAttributes and for each extended attribute a BatchXattrHeader, its name and its value. The
 // reply overwrites the request with one BatchResult for each operation.
+//
+// A get with kHasCopyLock has a CopyLock after its name.
 
 #include <sys/ioctl.h>
 
@@ -33,6 +35,7 @@ enum class BatchOperationKind : uint8_t { kPut = 1, kGet, kRemove };
 struct BatchOperationHeader {
   static constexpr uint8_t kNoReplace = 1;
   static constexpr uint8_t kHasInlineBody = 2;
+  static constexpr uint8_t kHasCopyLock = 4;
 
   BatchOperationKind kind{};
   uint8_t flags = 0;
@@ -41,6 +44,15 @@ struct BatchOperationHeader {
   uint16_t attribute_bytes = 0;
   uint64_t address = 0;  // Of a body or buffer in the caller's memory.
   uint64_t size = 0;     // Of the body or buffer.
+};
+
+// An abort of the connection ends the ioctl while the node may be writing to a get's buffer. The
+// caller therefore names a memfd. The node takes a shared OFD lock of it, at the offsets that equal
+// the buffer's addresses, and then copies only if it has no seal. After an abort the caller seals
+// it, and then waits for that lock.
+struct CopyLock {
+  int32_t descriptor = -1;
+  uint32_t inode_number = 0;  // Its low half. The descriptor can be reused after an abort.
 };
 
 struct BatchAttributes {

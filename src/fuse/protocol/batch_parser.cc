@@ -43,9 +43,12 @@ bool is_valid_header(const BatchOperationHeader& header) {
     return (header.flags & ~kPutFlags) == 0 && (header.mode & ~ALLPERMS) == 0 &&
            header.size <= kMaxPutBytes;
   }
-  return header.flags == 0 && header.mode == 0 && header.attribute_bytes == 0 &&
-         (header.kind == BatchOperationKind::kGet ||
-          (header.kind == BatchOperationKind::kRemove && header.size == 0));
+  if (header.mode != 0 || header.attribute_bytes != 0) {
+    return false;
+  }
+  return header.kind == BatchOperationKind::kGet
+             ? (header.flags & ~BatchOperationHeader::kHasCopyLock) == 0
+             : header.kind == BatchOperationKind::kRemove && header.flags == 0 && header.size == 0;
 }
 
 Status parse_operation(ByteReader& reader, BatchOperation& operation) {
@@ -54,6 +57,9 @@ Status parse_operation(ByteReader& reader, BatchOperation& operation) {
     return make_error(EINVAL);
   }
   operation.name = as_string_view(TRY(require_value(reader.read_bytes(operation.name_bytes))));
+  if ((operation.flags & BatchOperationHeader::kHasCopyLock) != 0) {
+    operation.copy_lock = TRY(require_value(reader.read_struct<CopyLock>()));
+  }
   if (operation.attribute_bytes != 0) {
     const ByteSpan encoded = TRY(require_value(reader.read_bytes(operation.attribute_bytes)));
     operation.attributes = TRY(parse_attributes(encoded));

@@ -18,6 +18,7 @@ struct BatchOperation : BatchOperationHeader {
   std::string_view name;  // The filesystem validates it.
   std::optional<InitialAttributes> attributes;
   ByteSpan inline_body;
+  std::optional<CopyLock> copy_lock;
 };
 
 struct BatchRequest {
