@@ -16,7 +16,8 @@ by the node's host for the exit of its process.
 
 ## Fix
 
-The node first sends a final heartbeat, which renews no lease and says that another connection will follow.
+The node first sends a final heartbeat, which renews no lease and says that another connection will follow. The fix of
+[811](811-reset-connections-count-as-an-exit.md) has since replaced that.
 
 ## Test
 

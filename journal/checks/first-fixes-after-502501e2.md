@@ -44,3 +44,14 @@ Four had failed, and each then passed twice on an idle machine:
 - On eac91890 and an idle host, it passed the first boot, the reboot and the move of the volume, and failed in "Freezing the owner": the start of `second-standby` was cancelled.
   The likely cause is the test's fence command, whose `systemctl stop` was still running. The later steps did not run.
 - That run printed nothing for about 90 s after it enabled the standby. The cause is unknown; the duration equals systemd's default stop timeout.
+
+Later runs, on a busy host, explained each of these:
+
+| Observation | Cause |
+| --- | --- |
+| The takeovers | A regression of b914b1b8: [910](../bugs/910-coordinators-alternate-on-a-starved-host.md) |
+| The 90 s | The manual's commands: [911](../bugs/911-standby-setup-stalls-for-90-s.md) |
+| The cancelled start | The test's fence began with `systemctl stop`, which sends SIGCONT. The guest's journal shows the frozen owner running again and stopping cleanly, so it can answer the write before the fence has ended. The fence now kills first, and the test waits for its end |
+
+One run also counted 29 messages instead of 28. By the times in its log, Postfix had been stopped between queueing a message and removing its file from `maildrop`, on the local disk, and queued it again.
+That step now requires each subject, and no `Message-Id` twice.

@@ -112,8 +112,10 @@ Task<Status> Election::poll_record(Observation& observation) {
     observation.lease_horizon = get_time() + std::max(context_.timing.lease, recorded_lease);
   }
   if (const auto& record = observation.record) {
-    // With this margin, round trips near the limit do not make the role alternate.
+    // With this margin, round trips near the limit do not make the role alternate. With the peak,
+    // neither does the luck of single pings when all processes lack CPU time.
     Fitness fitness = context_.get_fitness();
+    fitness.set_array_round_trip(context_.array_prober.get_peak_round_trip());
     fitness.set_array_round_trip(2 * fitness.get_array_round_trip());
     observation.advantage =
         find_advantage(fitness, get_coordinator_fitness(context_, *record), context_.timing);

@@ -45,6 +45,11 @@ bool needs_replay(const View& view) {
          std::ranges::count(view.nodes, NodeState::kRecovering, &NodeEntry::state) > 0;
 }
 
+struct ExitConnection {
+  ExitConnectionHello hello;
+  std::unique_ptr<Stream> stream;
+};
+
 class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
  public:
   MembershipServerImpl(Network& network, ClusterConfig config, uint32_t server_id,
@@ -74,7 +79,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
 
   Task<> serve_connection(std::unique_ptr<Stream> stream) override {
     if (!has_failed_.is_set() && peers_.get_peers().size() < kMaxPeerCount) {
-      co_await scope_.run(serve_peer(std::move(stream)));
+      co_await scope_.run(serve_stream(std::move(stream)));
     }
   }
 
@@ -218,7 +223,15 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     peers_.record_final_heartbeat(heartbeat);
   }
 
-  Task<> serve_peer(std::unique_ptr<Stream> stream) {
+  Task<> serve_stream(std::unique_ptr<Stream> stream) {
+    std::optional<ExitConnection> connection = co_await serve_peer(std::move(stream));
+    if (connection) {
+      co_await peers_.watch_exit(connection->hello, *connection->stream);
+    }
+  }
+
+  // Returns an exit connection, which is no peer because nothing may be sent to it.
+  Task<std::optional<ExitConnection>> serve_peer(std::unique_ptr<Stream> stream) {
     using enum MembershipMessage;
     const PeerTable::Connection connection(peers_, std::move(stream));
     Peer& peer = connection.get_peer();
@@ -232,9 +245,10 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
         }
         peers_.send_reply(peer,
                           coordinator_ ? coordinator_->handle_heartbeat(peer) : HeartbeatReply{});
-      } else if (decode_membership_message<Heartbeat>(*frame, kFinalHeartbeat)) {
-        // The node closes this connection after a timeout, and opens another. No lease is renewed.
-        peer.heartbeat.expects_successor = 1;
+      } else if (const auto hello =
+                     decode_membership_message<ExitConnectionHello>(*frame, kExitConnection);
+                 hello && hello->node_id < kMaxNodeCount) {
+        co_return ExitConnection{*hello, std::move(peer.stream)};
       } else if (const auto result =
                      decode_membership_message<ReplayResult>(*frame, kReplayResult)) {
         if (coordinator_) {
@@ -247,10 +261,11 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
         spdlog::warn(
             "closing the membership connection of {}: malformed frame of type {} and {} bytes",
             peer.stream->get_peer_name(), frame->type, frame->payload.size());
-        co_return;
+        break;
       }
       co_await peer.stream->wait_for_send_buffer(kMaxSendBufferBytes);
     }
+    co_return std::nullopt;
   }
 
   Task<> forward_views() {
@@ -356,7 +371,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
     }
     peers_.set_incarnation(incarnation);
     TaskScope ping_scope;
-    ping_scope.spawn(array_prober_.send_pings(**array, timing_.record_interval));
+    ping_scope.spawn(array_prober_.send_pings(**array, timing_));
     if (config_.second_block_server) {
       ping_scope.spawn(standby_witness_.watch_owner(**array, superblock->volume_id));
     }
@@ -373,6 +388,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
                           .retired_server_mask = config_.retired_server_mask,
                           .superblock = *superblock,
                           .array = **array,
+                          .array_prober = array_prober_,
                           .views = views_,
                           .peers = peers_,
                           .marks = marks_,

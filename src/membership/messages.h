@@ -17,11 +17,10 @@ enum class MembershipMessage : uint16_t {
   kView,
   kReplayTicket,
   kReplayResult,
-  // The last Heartbeat of a node: to a lock server that has connected, or from a node that closes
-  // its connection after a timeout.
-  kFinalHeartbeat,
+  kFinalHeartbeat,  // The last Heartbeat of a node, to a lock server that has connected.
   kStandbyQuery,
   kStandbyReport,
+  kExitConnection,
 };
 
 // The settings that must be equal in all processes of a cluster. Addresses are not among them,
@@ -180,6 +179,14 @@ struct ReplayResult {
   Registration registration;
   int64_t error_code = 0;
   uint64_t journal_slot = 0;
+};
+
+// The only message of a node's second connection to a lock server, its *exit connection*. The node
+// closes it only after it has opened another. It never has unread input, so the end of the node's
+// process closes it with a FIN, which tells that end from a firewall's reset.
+struct ExitConnectionHello {
+  uint64_t node_id = 0;
+  uint64_t instance = 0;
 };
 
 // What a standby block server tells the lock servers. Empty in a query of `tandemfs status`.

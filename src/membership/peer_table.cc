@@ -7,6 +7,8 @@
 namespace tandemfs {
 namespace {
 
+constexpr size_t kMaxProcessCount = 8;  // Remembered for each node id.
+
 std::pair<uint64_t, uint32_t> get_admission_order(const Heartbeat& heartbeat) {
   return {heartbeat.last_admission.boot_id, heartbeat.last_admission.generation};
 }
@@ -27,7 +29,7 @@ PeerTable::Connection::~Connection() {
   if (peer.is_node()) {
     ClosedConnection& closed = table_.closed_connections_[peer.heartbeat.id];
     if (id_ >= closed.peer_id) {
-      closed = {id_, peer.heartbeat, peer.has_timed_out, table_.get_listening_time()};
+      closed = {id_, peer.heartbeat, table_.get_listening_time()};
     }
   }
   table_.peers_.erase(id_);
@@ -213,10 +215,34 @@ bool PeerTable::is_node_connected_to_any_server(uint32_t node_id) {
          });
 }
 
+Task<> PeerTable::watch_exit(ExitConnectionHello hello, Stream& stream) {
+  std::vector<uint64_t>& exited = exited_instances_[static_cast<uint32_t>(hello.node_id)];
+  // A successor inherits the instance, and a replaced connection ends with a FIN too.
+  std::erase(exited, hello.instance);
+  exit_connections_[hello.instance] = &stream;
+  std::ignore = co_await stream.receive(1);
+  const auto latest = exit_connections_.find(hello.instance);
+  if (latest == exit_connections_.end() || latest->second != &stream) {
+    co_return;
+  }
+  exit_connections_.erase(latest);
+  if (stream.has_received_fin()) {
+    if (exited.size() == kMaxProcessCount) {
+      exited.erase(exited.begin());
+    }
+    exited.push_back(hello.instance);
+  }
+}
+
 bool PeerTable::has_node_exited(uint32_t node_id) const {
-  const auto closed = closed_connections_.find(node_id);
-  return closed != closed_connections_.end() && !closed->second.has_timed_out &&
-         !is_node_connected(node_id);
+  const auto exited = exited_instances_.find(node_id);
+  if (exited == exited_instances_.end() || !closed_connections_.contains(node_id) ||
+      is_node_connected(node_id)) {
+    return false;
+  }
+  const Heartbeat& last_admitted =
+      *std::ranges::max_element(final_heartbeats_.at(node_id), {}, get_admission_order);
+  return std::ranges::count(exited->second, last_admitted.instance) > 0;
 }
 
 bool PeerTable::has_node_ended(uint32_t node_id) {
@@ -242,7 +268,6 @@ void PeerTable::send_final_heartbeats(Peer& peer) const {
 }
 
 void PeerTable::record_final_heartbeat(const Heartbeat& heartbeat) {
-  constexpr size_t kMaxProcessCount = 8;
   std::vector<Heartbeat>& heartbeats = final_heartbeats_[heartbeat.id];
   const auto known = std::ranges::find(heartbeats, heartbeat.instance, &Heartbeat::instance);
   if (known != heartbeats.end()) {
@@ -283,7 +308,6 @@ void PeerTable::close_idle_connections() {
   for (auto& [id, peer] : peers_) {
     if (peer.heartbeat_time < oldest_time &&
         !(peer.is_node() && peer.stream->is_peer_host_responsive())) {
-      peer.has_timed_out = true;
       peer.stream->close();
     }
   }

@@ -44,7 +44,6 @@ struct Peer {
   std::pair<uint64_t, uint32_t> known_view_version;  // Boot id and epoch.
   // Heartbeats that the coordinator has since received from another process with this peer's id.
   uint32_t conflict_count = 0;
-  bool has_timed_out = false;
 
   bool is_node_of_any_incarnation() const { return is_compatible && heartbeat.is_from_node(); }
   bool is_node() const { return is_node_of_any_incarnation() && !has_other_incarnation; }
@@ -116,7 +115,9 @@ class PeerTable {
   // Also true if a responsive lock server reports a connection. A paused node opens none to a
   // server that has restarted.
   bool is_node_connected_to_any_server(uint32_t node_id);
-  // Whether the node has no connection, and its own host has closed the latest one.
+  // Returns once `stream` has ended. See ExitConnectionHello.
+  Task<> watch_exit(ExitConnectionHello hello, Stream& stream);
+  // Whether the node has no connection, and its last admitted process has exited.
   bool has_node_exited(uint32_t node_id) const;
   // Whether that was at least a lease ago, without the announcement of a successor, and no other
   // lock server has a connection either.
@@ -140,7 +141,6 @@ class PeerTable {
   struct ClosedConnection {
     PeerId peer_id = 0;
     Heartbeat heartbeat;
-    bool has_timed_out = false;
     Duration close_time{};
   };
 
@@ -155,6 +155,8 @@ class PeerTable {
   std::map<PeerId, Peer> peers_;
   std::map<uint32_t, ClosedConnection> closed_connections_;      // By node id.
   std::map<uint32_t, std::vector<Heartbeat>> final_heartbeats_;  // By node id, oldest first.
+  std::map<uint64_t, const Stream*> exit_connections_;           // The latest, by instance.
+  std::map<uint32_t, std::vector<uint64_t>> exited_instances_;   // By node id, oldest first.
   std::optional<uint64_t> incarnation_;
   PeerId next_peer_id_ = 0;
   uint32_t refusing_node_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "format/superblock.h"
+#include "membership/array_prober.h"
 #include "membership/mark_keeper.h"
 #include "membership/peer_table.h"
 
@@ -18,6 +19,7 @@ struct ServerContext {
   const ServerMask retired_server_mask;
   const Superblock& superblock;
   BlockClient& array;
+  const ArrayProber& array_prober;
   ViewTracker& views;
   PeerTable& peers;
   MarkKeeper& marks;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "base/counter.h"
 #include "membership/view_record.h"
 
@@ -41,6 +43,12 @@ void ServerLink::send_replay_result(const ReplayResult& result) {
   }
 }
 
+Duration ServerLink::get_round_trip() const {
+  return round_trips_.empty()
+             ? timing_.peer_timeout
+             : std::reduce(round_trips_.begin(), round_trips_.end()) / std::ssize(round_trips_);
+}
+
 Task<> ServerLink::maintain_connection() {
   const Endpoint endpoint = config_.lock_servers[server_id_];
   Instant version_log_time = get_time();
@@ -51,11 +59,14 @@ Task<> ServerLink::maintain_connection() {
     if (connected && *connected) {
       stream_ = std::move(**connected);
       TaskScope sender_scope;
-      sender_scope.spawn(send_heartbeats());
+      sender_scope.spawn_inline(send_heartbeats());
+      if (latest_heartbeat_.is_from_node()) {
+        sender_scope.spawn(maintain_exit_connection());
+      }
       const Error error = co_await receive_messages();
       sender_scope.close();
       stream_.reset();
-      round_trip_ = timing_.peer_timeout;
+      round_trips_.clear();
       spdlog::debug("membership connection to lock server {} at {} closed: {}", server_id_,
                     endpoint.to_string(), error.to_string());
     } else if (connected) {
@@ -66,6 +77,24 @@ Task<> ServerLink::maintain_connection() {
       }
     }
     co_await sleep_until(next_attempt_time);
+  }
+}
+
+// Runs for each connection of the heartbeats, because an idle connection would not notice that the
+// server's machine has restarted.
+Task<> ServerLink::maintain_exit_connection() {
+  while (true) {
+    auto connected = co_await run_with_timeout(
+        connect_to_service(network_, config_.lock_servers[server_id_], Service::kMembership),
+        timing_.peer_timeout);
+    if (connected && *connected) {
+      send_membership_message(
+          ***connected, MembershipMessage::kExitConnection,
+          ExitConnectionHello{latest_heartbeat_.id, latest_heartbeat_.instance});
+      exit_stream_ = std::move(**connected);
+      std::ignore = co_await exit_stream_->receive(1);
+    }
+    co_await sleep_for(timing_.heartbeat_interval);
   }
 }
 
@@ -84,16 +113,10 @@ Task<> ServerLink::send_heartbeats() {
     send_membership_message(*stream_, MembershipMessage::kHeartbeat, heartbeat);
 
     if (!co_await is_answered_.wait(send_time + timing_.peer_timeout)) {
-      // Otherwise the server would take the close for the exit of a node, and release its file
-      // locks.
-      if (heartbeat.is_from_node()) {
-        send_membership_message(*stream_, MembershipMessage::kFinalHeartbeat, heartbeat);
-        co_await sleep_for(Duration::zero());
-      }
       stream_->shut_down();
       co_return;
     }
-    round_trip_ = get_time() - send_time;
+    round_trips_.push_back(get_time() - send_time);
     const Instant due_time = send_time + timing_.heartbeat_interval;
     co_await is_heartbeat_requested_.wait(due_time);
     const Duration stall_threshold = timing_.planned_change_scale / 100;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "membership/messages.h"
 #include "membership/timing.h"
 #include "membership/view_tracker.h"
@@ -37,11 +39,13 @@ class ServerLink {
   void send_replay_result(const ReplayResult& result);
   // Of the latest heartbeat reply; initially the time of construction.
   Instant get_reply_time() const { return reply_time_; }
-  // Of the latest heartbeat that has been answered. The peer timeout without a connection.
-  Duration get_round_trip() const { return round_trip_; }
+  // The mean of the latest answered heartbeats, because a starved server answers some on time. The
+  // peer timeout without a connection.
+  Duration get_round_trip() const;
 
  private:
   Task<> maintain_connection();
+  Task<> maintain_exit_connection();
   Task<> send_heartbeats();
   Task<Error> receive_messages();
 
@@ -53,9 +57,10 @@ class ServerLink {
   Owner& owner_;
 
   std::unique_ptr<Stream> stream_;
+  std::unique_ptr<Stream> exit_stream_;  // Of a node. See ExitConnectionHello.
   Heartbeat latest_heartbeat_;
   Instant reply_time_ = get_time();
-  Duration round_trip_ = timing_.peer_timeout;
+  boost::circular_buffer<Duration> round_trips_{3};
   Event is_answered_;
   Event is_heartbeat_requested_;
   TaskScope scope_;

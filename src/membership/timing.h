@@ -36,6 +36,7 @@ struct MembershipTiming {
   // timeout and the takeover, that must be less than the 0.85 leases which the node may use.
   Duration broken_link_timeout = lease * 11 / 40;
   Duration rival_precedence = lease / 8;  // The delay of a candidate that knows a fitter one.
+  Duration round_trip_window = lease;     // See ArrayProber::get_peak_round_trip.
   Duration reconnect_grace = lease / 10;
   Duration idle_connection_timeout = 2 * lease;
   // A node's refusal of an older image outlasts its connection, for its next process to repeat it.

@@ -68,6 +68,10 @@ class Stream {
   // Whether the peer's host acknowledges what is sent, as it does while its process is paused.
   virtual bool is_peer_host_responsive() const = 0;
 
+  // Whether the input has ended with the peer's FIN, and not with a reset or a timeout. The host of
+  // a killed process sends a FIN only if that process has read all its input.
+  virtual bool has_received_fin() const = 0;
+
   // A time, no later than now, by which the bytes that receive has returned had reached this host.
   virtual Instant get_arrival_time() const { return get_time(); }
 };

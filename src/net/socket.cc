@@ -103,6 +103,8 @@ size_t Socket::receive_bytes(std::span<uint8_t> buffer) {
   }
   if (byte_count == 0 || errno != EAGAIN) {
     error_ = byte_count == 0 ? ECONNRESET : errno;
+    // After a send error, the end of the input is that of this end's shutdown.
+    has_received_fin_ = byte_count == 0 && !has_send_failed_;
   }
   return 0;
 }
@@ -122,6 +124,7 @@ size_t Socket::send_bytes(ByteSpan bytes) {
       send(descriptor_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   if (byte_count < 0 && errno != EAGAIN) {
     // The stream now has a gap, so nothing may follow it. This also wakes the reader.
+    has_send_failed_ = true;
     shutdown(descriptor_.get(), SHUT_RDWR);
     return bytes.size();
   }

@@ -38,6 +38,7 @@ class Socket final : Poller::DeferredOutput {
 
   // The errno value that ended the input, or 0. The end of the stream is ECONNRESET.
   int get_error() const { return error_; }
+  bool has_received_fin() const { return has_received_fin_; }
   // False after several retransmissions of a segment that is still unacknowledged.
   bool is_peer_host_responsive() const;
   bool is_open() const { return static_cast<bool>(descriptor_); }
@@ -69,6 +70,8 @@ class Socket final : Poller::DeferredOutput {
   bool is_readable_ = false;
   bool is_writable_ = true;
   bool has_hangup_ = false;
+  bool has_received_fin_ = false;
+  bool has_send_failed_ = false;
 };
 
 }  // namespace tandemfs

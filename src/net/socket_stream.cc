@@ -116,6 +116,7 @@ class SocketStream final : public Stream {
 
   std::string get_peer_name() const override { return peer_name_; }
   bool is_peer_host_responsive() const override { return socket_.is_peer_host_responsive(); }
+  bool has_received_fin() const override { return socket_.has_received_fin(); }
   Instant get_arrival_time() const override { return socket_.get_arrival_time(); }
 
  private:

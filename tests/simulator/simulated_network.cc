@@ -81,6 +81,7 @@ void SimulatedNetwork::reset_connections(const std::string& first_host,
         std::minmax(first_host, second_host)) {
       socket->inbound.clear();
       socket->inbound_bytes = 0;
+      socket->is_reset = true;
       transmit_segment(socket, {});
     }
   }
@@ -159,6 +160,7 @@ void SimulatedNetwork::disconnect_process(SimulatedProcess& process, bool is_hos
     if (const auto peer = socket->peer.lock(); peer && is_host_powered_off) {
       peer->inbound.clear();
       peer->inbound_bytes = 0;
+      peer->is_reset = true;
     }
     close_socket(socket);
   }
@@ -172,6 +174,7 @@ void SimulatedNetwork::close_socket(const SocketPointer& socket) {
   socket->receivers.notify_all();
   socket->senders.notify_all();
   if (const auto peer = socket->peer.lock()) {
+    peer->is_reset |= socket->received_bytes > 0;
     transmit_segment(peer, {});
   }
   open_sockets_.erase(socket->id);

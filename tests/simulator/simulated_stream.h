@@ -29,6 +29,7 @@ struct SimulatedSocket {
 
   bool is_closed = false;
   bool is_peer_closed = false;
+  bool is_reset = false;  // The empty segment that ends the input is an RST instead of a FIN.
   WaitQueue receivers;
   WaitQueue senders;
 };
@@ -53,6 +54,7 @@ class SimulatedStream final : public Stream {
     return network_.is_reachable(host, socket_->peer_host) &&
            network_.is_reachable(socket_->peer_host, host);
   }
+  bool has_received_fin() const override { return socket_->is_peer_closed && !socket_->is_reset; }
 
  private:
   size_t get_send_buffer_bytes() const;

@@ -3,7 +3,6 @@
 #include "counters.h"
 #include "file_system_fixture.h"
 #include "fs/coherence/file_locks.h"
-#include "known_bugs/known_bug.h"
 #include "memory_restart_recorder.h"
 
 namespace tandemfs {
@@ -122,7 +121,7 @@ TEST_F(FileLockSurvivalTest, NodeThatHearsNoServerKeepsItsLock) {
   expect_lock_is_kept();
 }
 
-// As behind a firewall that rejects packets. The servers see the same after a kill.
+// As behind a firewall that rejects packets.
 TEST_F(FileLockSurvivalTest, NodeWhoseConnectionsAreResetKeepsItsLock) {
   start_contention();
   for (const char* server : {"lock0", "lock1", "block"}) {
@@ -130,7 +129,8 @@ TEST_F(FileLockSurvivalTest, NodeWhoseConnectionsAreResetKeepsItsLock) {
     simulator.get_network().reset_connections("node0", server);
   }
   simulator.run_for(20s);
-  EXPECT_KNOWN_BUG(811, !is_granted);
+  simulator.get_network().heal_all();
+  expect_lock_is_kept();
 }
 
 TEST_F(FileLockSurvivalTest, NodeThatIsCutOffFromTheArrayKeepsItsLock) {
