@@ -7,3 +7,6 @@
 **Cause.** Only an existing connection tells a paused process from a dead machine, and a paused process opens no new one. The block server's connection, or a port on each node, could serve. Neither was built.
 
 **Test.** `ShortageTest.KeepsTheOpenFileOfANodeThatIsPausedAcrossARestartOfAllLockServers` is an expected failure.
+
+Without one of them no fix exists: the new lock servers receive nothing in either case, and a dead machine's files must be freed when a call needs their space. The block server would have to keep a fenced node's
+connection, probe it, and report it in a new extension of its protocol. A port would have to be opened in each node's firewall, and its address kept across the restart of all lock servers.

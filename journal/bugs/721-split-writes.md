@@ -18,3 +18,8 @@ by a truncation or a write beyond the end. A slow page fault in an append now de
 
 **Open.** A prefix is still visible for a write of many segments that extends its file without `O_APPEND` (`VectoredWriteTest.SmallExtensionOfManySegmentsIsAtomic`), and for AIO, io_uring and 32-bit programs.
 After a fence, their split appends can still be interleaved, as can one by `RWF_APPEND` whose requests are below 256 KiB.
+
+**Why it stays.** In Linux 6.1 and 6.12, `fuse_direct_io` (`fs/fuse/file.c`) builds each request from at most `max_pages` pages, and waits for its reply before it builds the next. `struct fuse_write_in`
+has the handle, offset, size, flags and lock owner, and nothing about the rest of the call or the number of pages. The first 256 one-byte segments of a `writev` to a new file are thus
+the same request as a delivery's whole `write` of 256 bytes, whose reply promises that it is durable and visible. Only the caller's registers differ, so a fix needs a read of procfs in each delivery.
+The registers of AIO and io_uring do not identify the operation at all. Those of a 32-bit program would, and reading them was not built.

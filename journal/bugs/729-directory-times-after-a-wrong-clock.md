@@ -17,3 +17,8 @@
 **Cause.** The mtime may never go back. [Directory times](../directory-times.md) has the rejected options.
 
 **Test.** `WrongClockTest.ReaderOfWholeSecondsSeesALaterChangeAfterAClockWasAhead` is an expected failure.
+
+**No fix keeps the other promises.** Let a change under a wrong clock store T, and let all clocks then read less than T for a month. A change a minute later must give an mtime above T, because
+the mtime [rises with each change](../../docs/guarantees.md#promises), and Python's `mailbox` compares with `>`. The test requires that it is in another second. So with one change a minute, the
+mtime passes T by a second each minute, and is then ahead of everything that any clock has shown, which the manual also excludes. A node cannot apply that only after a wrong clock:
+it sees the same when its own clock is the one that is behind, and its steps would then push a correct mtime ahead of every clock. The remedy stays `touch`.

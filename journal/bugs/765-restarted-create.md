@@ -31,3 +31,8 @@ The first test failed without its fix. The second passed two runs without its fi
 
 **Open.** A call that loses two races can still give ESTALE, with nothing changed, if the directory's inode changes between its permission check and its lookup. The second of those tests is the expected failure.
 From the code, so can one whose restart a moved directory has used, and a caller without the mode in its registers (io_uring, `openat2`, a 32-bit program) that loses one race for a link and another for its target.
+
+**Why it stays.** `do_filp_open` (`fs/namei.c`, Linux 6.1 and 6.12) repeats a call once after ESTALE. `lookup_open` keeps the result of `may_o_create` in a local variable, and sends the same LOOKUP
+whether that check has passed or not. The check reads the kernel's inode, which any other thread's reply may have changed since this thread's GETATTR. If the inode has changed and permits the creation again, the node
+must choose without knowing: a creation is wrong if the check failed, EACCES is wrong if no state denied it, and ENOENT risks the second race. It chooses the error that changes nothing.
+A history of each mode, owner and ACL that a mount has sent for a directory would decide it. That was not built.

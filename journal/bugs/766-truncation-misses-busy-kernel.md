@@ -16,3 +16,7 @@ Growth does not wait, because a store needs no `i_rwsem`.
 
 **Open.** The size stays old until the end of a concurrent call that changes the size or the content itself, or that holds `i_rwsem` in a page fault for over 1 s
 (`BusyKernelTruncationTest.WaitsForAWriteInAPageFault`). Waiting for such a fault without a timeout was not tried: its page can belong to the same file, and wait for the truncation.
+
+**Why it stays.** `FIONREAD` reads `i_size` without a request (`do_vfs_ioctl` in `fs/ioctl.c`). `fuse_direct_write_iter` takes `i_rwsem` before it faults in the caller's pages and sends anything, so the node does not know
+that thread, and cannot tell its fault from one that waits for the truncation. The kernel would also take a lower size from a GETATTR reply. But `fuse_change_attributes` then calls `truncate_pagecache`, at a time that the node
+never learns, which can zero [newer cached data](../kernel-size.md). Both remedies would replace an old count by something worse: a deadlock of two nodes, or wrong data.
