@@ -35,7 +35,7 @@ None of the rejected options was built.
   process at the lease's expiry closes that, but also kills a server that was paused with no takeover. The
   timer instead signals the writing thread, whose handler waits for the next read of the record.
 - **io_uring's workers** are paused with the process, and would write after it resumes. Writes to a device
-  therefore carry `RWF_NOWAIT`, and one that would block is repeated as a checked `pwritev2`.
+  therefore carry `RWF_NOWAIT`, and one that would block is repeated as a checked `pwritev2`. [Linux AIO](bugs/643-queue-depth-one-on-multipath.md) later replaced both.
 - **The stamp counts the image's syncs,** and the log repeats the count after each write that bypasses it. It
   also says whether a log is needed, so an image that was copied without its log is refused.
 - **The export hides the reserved area.** At first it did not, and an `nbdcopy` backup then demanded the log

@@ -1,2 +1,1 @@
-pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
-add_layer(block tandemfs_net tandemfs_format PkgConfig::liburing)
+add_layer(block tandemfs_net tandemfs_format)

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "cluster/local_cluster.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -37,7 +36,7 @@ TEST(QueueDepthTest, WritesOverlapOnADeviceThatRefusesNonblockingRequests) {
   const std::string output = expect_script_succeeds_in_guest("measure-queue-depth");
   ASSERT_THAT(output, testing::HasSubstr(label));
   const int queue_depth = std::stoi(output.substr(output.find(label) + label.size()));
-  EXPECT_INTERMITTENT_BUG(643, queue_depth >= 5) << queue_depth;
+  EXPECT_GE(queue_depth, 5);
 }
 
 }  // namespace

@@ -58,7 +58,7 @@ class Checkpointer {
   Status status_;  // Guarded by status_mutex_.
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_abandoned_ = false;
-  // Its threads outlast a sweep, because a new thread's buffer and io_uring take milliseconds.
+  // Its threads outlast a sweep, because a new thread's buffer takes milliseconds.
   boost::asio::thread_pool helper_pool_;
   std::jthread thread_;
 };

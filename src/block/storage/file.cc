@@ -162,11 +162,8 @@ class SystemFile final : public File {
     if (writes.size() < 2 || alignment_ == 1) {
       return;
     }
-    // io_uring hands a write that would block to a worker thread, which is paused together with
-    // this process and may then write after a takeover. write_data has no such delay.
-    const int flags = kind_ == FileKind::kRawDevice ? RWF_NOWAIT : 0;
     std::ignore = run_gated_write([&] {
-      write_concurrently(descriptor_.get(), writes, flags);
+      write_concurrently(descriptor_.get(), writes);
       return Status();
     });
   }
