@@ -30,13 +30,14 @@ reset_loop_devices() {
 }
 
 # Sets `device_file`, and attaches it twice, as two hosts see one LUN. A write to a hole would cost
-# an allocation, and the next flush a commit of the host's filesystem.
+# an allocation, and the next flush a commit of the host's filesystem. A virtual disk may store zeros
+# as holes, so the content is random.
 attach_written_device() {
   ((${#loop_devices[@]} == 0)) || return 0
   device_file=${DEVICE_FILE:-$work_directory/lun}
   if [[ ! -e $device_file ]]; then
-    dd if=/dev/zero of="$device_file" bs=16M count="${DEVICE_SIZE:-16G}" iflag=count_bytes \
-      oflag=direct conv=fsync status=none
+    fio --name fill --filename "$device_file" --size "${DEVICE_SIZE:-16G}" --rw write --bs 16m \
+      --direct 1 --end_fsync 1 >/dev/null
   fi
   for _ in 0 1; do attach_loop_device "$device_file" "${DEVICE_CACHE:-write through}"; done
 }
