@@ -26,7 +26,7 @@ class ImageFile final : public OfflineImage {
  public:
   explicit ImageFile(std::unique_ptr<File> image) : image_(std::move(image)) {}
   ~ImageFile() override {
-    if (!ownership_) {
+    if (!ownership_ && !preparation_status_) {
       return;
     }
     const Status status = preparation_status_ ? release_volume() : ownership_->undo_acquisition();
@@ -144,7 +144,7 @@ class ImageFile final : public OfflineImage {
     if (!log_damage_.empty() && *preparation_status_) {
       TRY(write_image_stamp(*image_, ImageStamp(), Durability::kDurable));
     }
-    return ownership_->release();
+    return ownership_ ? ownership_->release() : Status();
   }
 
   Status load_intact_log() {
@@ -182,8 +182,12 @@ class ImageFile final : public OfflineImage {
 
   // Damage to the start of a device can erase the stamp together with the log that it requires.
   Status detect_erased_log(const LogArea& area) {
-    if (!log_ && area.get_bytes() != 0 && is_stamp_lost(TRY(read_image_stamp(*image_))) &&
-        !TRY(has_valid_log_header(*image_, area))) {
+    if (log_ || area.get_bytes() == 0) {
+      return {};
+    }
+    // An interrupted repair of that damage has left a stamp that requires a log.
+    const ImageStamp stamp = TRY(read_image_stamp(*image_));
+    if (is_stamp_lost(stamp) ? !TRY(has_valid_log_header(*image_, area)) : stamp.run_id != 0) {
       give_up_log("may have been erased together with the superblock");
     }
     return {};
@@ -245,8 +249,9 @@ class ImageFile final : public OfflineImage {
     if (ownership_ || get_size() < kReservedAreaEnd) {
       return {};
     }
-    return image_->write(kReservedAreaBegin, Bytes(kReservedAreaEnd - kReservedAreaBegin),
-                         Durability::kDurable);
+    // The stamp of a salvage shows its loss until release_volume.
+    const uint64_t begin = kImageStampOffset + (has_lost_writes_ ? kSectorBytes : 0);
+    return image_->write(begin, Bytes(kReservedAreaEnd - begin), Durability::kDurable);
   }
 
   Status check_range(uint64_t offset, uint64_t length) const {

@@ -1,8 +1,10 @@
 // A crashed cluster on a raw device, whose latest writes are only in the volume's log area.
 
-#include "block/storage/log_layout.h"
+#include "block/image_file.h"
+#include "block/storage/reserved_area.h"
 #include "cli/image.h"
 #include "cluster/loop_device.h"
+#include "net/event_loop.h"
 
 namespace tandemfs {
 namespace {
@@ -178,6 +180,23 @@ TEST_F(LogAreaTest, LogOfALaterStateIsRefusedUntilItIsGivenUp) {
 TEST_F(LogAreaTest, RepairReportsALogThatWasErasedWithTheSuperblock) {
   crash_new_volume();
   overwrite_range(0, area.first_address + kBlockBytes, 0);
+  expect_repair_reports({"--restore-superblock"}, "its writes are lost");
+}
+
+TEST_F(LogAreaTest, InterruptedRepairRemembersTheErasedLog) {
+  crash_new_volume();
+  overwrite_range(0, area.first_address + kBlockBytes, 0);
+  const Path copy_path = get_directory() / "copy";
+  {
+    EventLoop loop(generate_cluster_key());
+    const auto image = open_image_file(device, ImageAccess::kExclusive,
+                                       {.find_log_area = [&](BlockDevice&) { return area; }})
+                           .value();
+    ASSERT_TRUE(loop.run(image->flush()));  // Gives up the log, as a repair's first write does.
+    run_checked_command({"cp", "--sparse=always", lun_path, copy_path});
+  }
+  run_checked_command({"dd", "if=" + copy_path.string(), "of=" + device.string(), "bs=1M",
+                       "count=16", "oflag=direct"});
   expect_repair_reports({"--restore-superblock"}, "its writes are lost");
 }
 

@@ -276,6 +276,8 @@ Status ImageStore::close() {
   }
   checkpointer_.reset();
   TRY(cache_->write_back_all());
+  // A program that does not know log areas writes a detached image, so no record may remain.
+  TRY(log_->advance_tail(log_->get_head_position()));
   return log_->detach_image();
 }
 

@@ -59,11 +59,15 @@ Status salvage_image(LogLocation& location, const std::optional<LogReader>& read
       TRY(write_image_stamp(image, {.run_id = kLosslessSalvageRunId}, Durability::kDurable));
     }
   }
-  TRY(location.remove_damaged_log());
-  if (TRY(is_salvaged_without_loss(image))) {
-    return {};
+  // Beside a stamp of no log, only a log area can be given up again. It must not become empty
+  // earlier, because a blank stamp would then show no loss.
+  if (!location.is_log_area()) {
+    TRY(location.remove_damaged_log());
   }
-  return write_image_stamp(image, {.run_id = kLossySalvageRunId}, Durability::kDurable);
+  if (!TRY(is_salvaged_without_loss(image))) {
+    TRY(write_image_stamp(image, {.run_id = kLossySalvageRunId}, Durability::kDurable));
+  }
+  return location.is_log_area() ? location.remove_damaged_log() : Status();
 }
 
 Result<bool> is_salvaged_without_loss(File& image) {

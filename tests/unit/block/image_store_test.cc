@@ -363,6 +363,15 @@ TEST_F(ImageStoreTest, SharedLogIsCheckpointedBeforeAnotherOne) {
   EXPECT_EQ(get_tail_position(log), 0);
 }
 
+TEST_F(ImageStoreTest, DetachedLogUndoesNoLaterWrite) {
+  open_store();
+  ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, 1)));
+  ASSERT_TRUE(store->close());
+  store.reset();
+  ASSERT_TRUE(image.write(kDataOffset, Bytes(kBlockBytes, 2), Durability::kDurable));
+  EXPECT_EQ(recover_without_unsynced_writes()[kDataOffset], 2);
+}
+
 TEST_F(ImageStoreTest, LogAreaCannotBeWrittenAndReadsAsZeros) {
   constexpr LogArea kArea{kMebibyte, 2 * kBlockBytes, 5 * kBlockBytes, 3};
   store = require_value(ImageStore::create(image, nullptr, {.log_area = kArea}));
