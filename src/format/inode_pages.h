@@ -64,9 +64,12 @@ struct InodeFields {
   // data_change_count + 1 while legacy_checksum is valid. The first releases do not advance it.
   uint64_t legacy_checksum_version = 0;
   // ViewTracker::get_admission_hash at the creation, or 0. While it is current, no absent node can
-  // have the inode open.
+  // have the inode open. A linked orphan has its link here instead.
   uint64_t creation_admission_hash = 0;
 
+  // Of a linked orphan: the inode of the next older one, or 0.
+  uint64_t get_orphan_link() const { return creation_admission_hash; }
+  void set_orphan_link(uint64_t address) { creation_admission_hash = address; }
   NameHashVersion get_name_hash_version() const {
     return (flags & kInodeFlagHostGroups) != 0 ? NameHashVersion::kHostGroups
                                                : NameHashVersion::kPlain;

@@ -90,8 +90,15 @@ struct ReservationFields {
 
 // Units that a node has taken from the bitmaps and not yet used.
 using ReservationPage = Page<PageType::kReservation, ReservationFields, Run>;
+
+struct FreeQueueFields {
+  // The inode of the newest *linked* orphan, or 0. Those are the orphans for which the slot's table
+  // has no entry. See InodeFields::get_orphan_link.
+  uint64_t linked_orphan_address = 0;
+};
+
 // Units that a node has freed and not yet returned to the bitmaps.
-using FreeQueuePage = Page<PageType::kFreeQueue, ReservedFields, Run>;
+using FreeQueuePage = Page<PageType::kFreeQueue, FreeQueueFields, Run>;
 
 // An inode with no link, which is freed when no node references it, or an unfinished truncation.
 struct Orphan {
@@ -115,5 +122,6 @@ using OrphanPage = Page<PageType::kOrphans, OrphanFields, Orphan>;
 using OrphanOverflowPage = Page<PageType::kOrphanOverflow, OrphanFields, Orphan>;
 // Bounds a node's memory, and the reads when it joins.
 inline constexpr size_t kMaxOrphanOverflowPageCount = 8192;
+inline constexpr size_t kMaxLinkedOrphanCount = kMaxOrphanOverflowPageCount * OrphanPage::kCapacity;
 
 }  // namespace tandemfs

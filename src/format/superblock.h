@@ -42,9 +42,12 @@ inline constexpr uint64_t kFeaturePackedExtents = 32;
 inline constexpr uint64_t kFeatureQuarantine = 0x80;
 // The slots fill the space up to the region table, and each ends with a part of the LogArea.
 inline constexpr uint64_t kFeatureLogArea = 0x100;
+// A free queue page may start a list of orphans.
+inline constexpr uint64_t kFeatureLinkedOrphans = 0x200;
 inline constexpr uint64_t kKnownFeatures =
-    kFeatureLogArea | kFeatureQuarantine | kFeaturePackedExtents | kFeatureTruncationEntries |
-    kFeatureUncountedSubdirectories | kFeatureGrown | kFeatureXattrs | kFeatureUnwrittenExtents;
+    kFeatureLinkedOrphans | kFeatureLogArea | kFeatureQuarantine | kFeaturePackedExtents |
+    kFeatureTruncationEntries | kFeatureUncountedSubdirectories | kFeatureGrown | kFeatureXattrs |
+    kFeatureUnwrittenExtents;
 // Set while the volume is inconsistent because of a repair in progress.
 inline constexpr uint64_t kFeatureRepairPending = uint64_t{1} << 63;
 

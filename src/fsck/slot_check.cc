@@ -1,5 +1,11 @@
 #include "fsck/slot_check.h"
 
+#include <sys/stat.h>
+
+#include <set>
+
+#include "format/inode_pages.h"
+#include "format/page_address.h"
 #include "journal/batch_io.h"
 
 namespace tandemfs {
@@ -53,6 +59,30 @@ Task<Status> read_orphans(CheckContext& context, SpaceMap& space, uint32_t slot,
   co_return Status();
 }
 
+Task<Status> read_linked_orphans(CheckContext& context, uint64_t queue_address, uint64_t address,
+                                 std::vector<Orphan>& orphans) {
+  if (address != 0 && (context.superblock.required_features & kFeatureLinkedOrphans) == 0) {
+    context.add_error("free queue {:#x} has linked orphans, but the superblock lacks that feature",
+                      queue_address);
+  }
+  for (std::set<uint64_t> visited_addresses; address != 0;) {
+    if (visited_addresses.size() == kMaxLinkedOrphanCount ||
+        !visited_addresses.insert(address).second ||
+        !is_unit_address(context.superblock, ChunkKind::kInodes, address)) {
+      context.add_error("the linked orphans of free queue {:#x} have the invalid link {:#x}",
+                        queue_address, address);
+      break;
+    }
+    const auto inode = CO_TRY(co_await context.read_page<InodePage>(address, "linked orphan"));
+    if (!inode) {
+      break;
+    }
+    orphans.push_back({address, inode->generation, S_ISDIR(inode->mode)});
+    address = inode->get_orphan_link();
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<std::vector<Orphan>>> check_slots(CheckContext& context, SpaceMap& space) {
@@ -71,6 +101,8 @@ Task<Result<std::vector<Orphan>>> check_slots(CheckContext& context, SpaceMap& s
         co_await context.read_page<FreeQueuePage>(queue_owner.address, queue_owner.description));
     if (queue) {
       claim_reserved_runs(context, space, queue->items, queue_owner);
+      CO_TRY(co_await read_linked_orphans(context, queue_owner.address,
+                                          queue->linked_orphan_address, orphans));
     }
   }
   co_return orphans;

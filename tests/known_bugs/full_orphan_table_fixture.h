@@ -45,8 +45,8 @@ class FullOrphanTableFixture : public FaultFixture {
     return get_mount(0) / fmt::format("inbox-{}/{}", index % kDirectoryCount, index);
   }
 
-  // Fills the volume, and unlinks open files until that blocks. The destruction of the result
-  // closes them.
+  // Fills the volume, and unlinks more open files than the table holds. The destruction of the
+  // result closes them.
   std::promise<void> fill_orphan_table() {
     constexpr size_t kMessageCount = 4000;  // More than the orphan table holds.
     start_full_cluster(kMessageCount);
@@ -69,12 +69,8 @@ class FullOrphanTableFixture : public FaultFixture {
         return 0;
       });
     }
-    EXPECT_TRUE(wait_until([&] { return *unlink_count > 3500; }, 240s));
-    EXPECT_TRUE(wait_until([&] {
-      return query_counter("node-0", "fs.waits_for_orphan_table") + *finished_holder_count >=
-             kThreadCount;
-    }));
-    EXPECT_LT(*unlink_count, kMessageCount);
+    EXPECT_TRUE(wait_until([&] { return *finished_holder_count == kThreadCount; }, 240s));
+    EXPECT_EQ(*unlink_count, kMessageCount);
     EXPECT_EQ(query_counter("node-0", "fs.orphan_overflow_pages_added"), 0);
     return release_signal;
   }

@@ -1,5 +1,8 @@
 #include "fs/inode/inode.h"
 
+#include "fs/allocation/features.h"
+#include "fs/transaction/orphan_link.h"
+
 namespace tandemfs {
 
 bool are_valid_extents(const Superblock& superblock, std::span<const Extent> entries,
@@ -58,6 +61,11 @@ void remove_link(Transaction& transaction, Inode& inode) {
     transaction.slot_allocator_changes.added_orphan = {inode.get_address(), inode.generation,
                                                        inode.id.is_directory};
     transaction.slot_allocator_changes.orphan_admission_hash = inode.creation_admission_hash;
+    if (const std::optional<uint64_t> link = find_orphan_link(transaction)) {
+      require_feature(transaction, kFeatureLinkedOrphans);
+      transaction.slot_allocator_changes.orphan_link = link;
+      inode.set_orphan_link(*link);
+    }
   }
   inode.store_page(transaction);
 }

@@ -145,8 +145,8 @@ Result<InodeId> create_staged_file(Transaction& transaction, const Credentials& 
                                    const PutRequest& request) {
   const Directory directory = TRY(open_writable_parent(transaction, caller, request));
   Inode inode = TRY(allocate_inode(caller, directory, describe_inode(request)));
-  remove_link(transaction, inode);
   transaction.slot_allocator_changes.is_added_orphan_staged = true;
+  remove_link(transaction, inode);
   return inode.id;
 }
 

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/counter.h"
+#include "format/inode_pages.h"
 #include "format/page_address.h"
 #include "fs/buffer/block_io.h"
 #include "fs/transaction/transaction.h"
@@ -39,8 +41,31 @@ Result<PageT> decode_runs(OperationContext& session, ByteSpan bytes, uint64_t ad
   return page;
 }
 
+// Needs no inode's lock: the links were at home before the slot allocator's lock was granted, and
+// no holder of an inode's lock changes one.
+Task<Result<std::vector<Orphan>>> load_linked_orphans(OperationContext& session, uint32_t slot,
+                                                      uint64_t address) {
+  std::vector<Orphan> orphans;
+  std::set<uint64_t> visited_addresses;
+  while (address != 0) {
+    if (orphans.size() == kMaxLinkedOrphanCount || !visited_addresses.insert(address).second ||
+        !is_unit_address(session.superblock, ChunkKind::kInodes, address)) {
+      co_return report_corrupt_page(session.superblock.get_free_queue_address(slot));
+    }
+    const Bytes sector = CO_TRY(co_await read_blocks(session, address, kSectorBytes));
+    const InodePage inode = CO_TRY(decode_page<InodePage>(session, sector, address));
+    if (inode.link_count != 0) {
+      co_return report_corrupt_page(address);
+    }
+    orphans.push_back({address, inode.generation, S_ISDIR(inode.mode)});
+    address = inode.get_orphan_link();
+  }
+  std::ranges::reverse(orphans);
+  co_return orphans;
+}
+
 Task<Result<OrphanTable>> load_orphan_table(OperationContext& session, uint32_t slot,
-                                            uint64_t page_count) {
+                                            uint64_t page_count, uint64_t linked_orphan_address) {
   const Superblock& superblock = session.superblock;
   if (page_count > superblock.get_orphan_table_page_count()) {
     co_return report_corrupt_page(superblock.get_reservation_address(slot));
@@ -71,7 +96,10 @@ Task<Result<OrphanTable>> load_orphan_table(OperationContext& session, uint32_t 
   }
   std::ranges::reverse(overflow_addresses);
   std::ranges::reverse(std::span(pages).last(overflow_addresses.size()));
-  co_return OrphanTable(superblock, slot, std::move(pages), std::move(overflow_addresses));
+  std::vector<Orphan> linked_orphans =
+      CO_TRY(co_await load_linked_orphans(session, slot, linked_orphan_address));
+  co_return OrphanTable(superblock, slot, std::move(pages), std::move(overflow_addresses),
+                        std::move(linked_orphans));
 }
 
 }  // namespace
@@ -88,7 +116,8 @@ Task<Result<std::unique_ptr<SlotAllocator>>> load_slot_allocator(OperationContex
   const auto free_queue = decode_runs<FreeQueuePage>(session, ByteSpan(pages).last(kBlockBytes),
                                                      superblock.get_free_queue_address(slot));
   Result<OrphanTable> orphans =
-      co_await load_orphan_table(session, slot, reservation ? reservation->orphan_page_count : 0);
+      co_await load_orphan_table(session, slot, reservation ? reservation->orphan_page_count : 0,
+                                 reservation && free_queue ? free_queue->linked_orphan_address : 0);
   if (!orphans && !is_corruption(orphans.error())) {
     co_return tl::unexpected(orphans.error());
   }

@@ -44,8 +44,9 @@ constexpr size_t kMaxConcurrentGrowthCount = 256;
 // Bounds the memory that an overdue node can occupy on each other node. The earliest orphans stay.
 constexpr size_t kMaxRetainedOrphanCount = 32768;
 
-// Frees part of an orphan. Returns whether it is gone.
-Result<bool> free_orphan(Transaction& transaction, InodeId id) {
+// Frees part of an orphan. Returns whether it is gone. The inode of a linked one stays, so it fails
+// with EAGAIN once that has no blocks.
+Result<bool> free_orphan(Transaction& transaction, InodeId id, bool is_linked) {
   const ResourceId resource = get_inode_resource(id);
   TRY(transaction.acquire_lock(resource, LockMode::kExclusive));
   Inode inode{TRY(transaction.read_page<InodePage>(resource, get_inode_address(id))), id};
@@ -53,14 +54,17 @@ Result<bool> free_orphan(Transaction& transaction, InodeId id) {
       !is_valid_inode(transaction.get_session().superblock, inode)) {
     return report_corrupt_page(inode.get_address());
   }
+  if (is_linked && inode.items.empty()) {
+    return make_error(EAGAIN);
+  }
   if (id.is_directory) {
     const ResourceId root = make_resource(ResourceClass::kRoot, inode.directory_root_address);
     TRY(transaction.acquire_lock(root, LockMode::kExclusive));
     TRY(transaction.read_page<DirectoryPage>(root, inode.directory_root_address));
     transaction.free_page(root, inode.directory_root_address, ChunkKind::kPages);
   }
-  const bool is_empty = TRY(free_extents(transaction, inode, 0));
-  if (is_empty) {
+  const bool is_gone = TRY(free_extents(transaction, inode, 0)) && !is_linked;
+  if (is_gone) {
     TRY(store_xattrs(transaction, inode, {}));
     transaction.free_page(resource, inode.get_address(), ChunkKind::kInodes);
     if (transaction.get_session().node.options.optimizations.disables_orphan_batching) {
@@ -72,7 +76,7 @@ Result<bool> free_orphan(Transaction& transaction, InodeId id) {
     inode.change_time_ns = kFreeingChangeTimeNs;
     inode.store_page(transaction);
   }
-  return is_empty;
+  return is_gone;
 }
 
 // The next user of a freed inode then gets its lock without a revocation.
@@ -105,6 +109,9 @@ SlotAllocatorService::SlotAllocatorService(OperationContext& session, SlotAlloca
     for (const Orphan& orphan : slot_allocator.orphans.get_pages()[index].items) {
       slot_allocator.on_orphan_added(index, orphan, /*admission_hash=*/0);
     }
+  }
+  for (const Orphan& orphan : slot_allocator.orphans.get_linked_orphans()) {
+    slot_allocator.on_orphan_added(OrphanTable::kLinkedPageIndex, orphan, /*admission_hash=*/0);
   }
   scope_.spawn(advance_restored_epoch());
   scope_.spawn(sweep_orphans());
@@ -254,11 +261,15 @@ Task<> SlotAllocatorService::grow_orphan_table() {
   for (size_t page_count = 1;;) {
     if (!needs_growth()) {
       page_count = 1;
+      slot_allocator_.orphans.is_growth_blocked = false;
       co_await growth_needed_.wait();
     } else if (co_await run_concurrently(page_count, page_count, add_page)) {
       page_count = std::min(2 * page_count, kMaxConcurrentGrowthCount);
+      slot_allocator_.orphans.is_growth_blocked = false;
     } else {
       page_count = 1;
+      slot_allocator_.orphans.is_growth_blocked = true;
+      slot_allocator_.orphan_removed.notify_all();
       co_await sleep_for(kRetryDelay);
     }
   }
@@ -294,11 +305,13 @@ Task<> SlotAllocatorService::collect_orphan(uint64_t collection_id, size_t page_
   if (orphan.is_truncation == 0) {
     co_await wait_until_unreferenced(collection);
   }
-  const auto free_next_part = orphan.is_truncation != 0 ? continue_truncation : free_orphan;
   const auto body = [&](Transaction& transaction) -> Result<bool> {
-    const bool is_freed = TRY(free_next_part(transaction, id));
+    const auto current_index = slot_allocator_.orphans.find_page_index(orphan, page_index);
+    const bool is_freed =
+        TRY(orphan.is_truncation != 0 ? continue_truncation(transaction, id)
+                                      : free_orphan(transaction, id, /*is_linked=*/!current_index));
     if (is_freed) {
-      transaction.slot_allocator_changes.removed_orphan = {page_index, orphan};
+      transaction.slot_allocator_changes.removed_orphan = {*current_index, orphan};
     }
     return is_freed;
   };

@@ -5,11 +5,13 @@
 namespace tandemfs {
 
 OrphanTable::OrphanTable(const Superblock& superblock, uint32_t slot, std::vector<OrphanPage> pages,
-                         std::vector<uint64_t> overflow_addresses)
+                         std::vector<uint64_t> overflow_addresses,
+                         std::vector<Orphan> linked_orphans)
     : table_address_(superblock.get_orphan_page_address(slot, 0)),
       max_slot_page_count_(superblock.get_orphan_table_page_count()),
       pages_(std::move(pages)),
-      overflow_addresses_(std::move(overflow_addresses)) {
+      overflow_addresses_(std::move(overflow_addresses)),
+      linked_orphans_(std::move(linked_orphans)) {
   for (size_t index = 0; index < pages_.size(); ++index) {
     orphan_count_ += pages_[index].items.size();
     if (pages_[index].items.size() < OrphanPage::kCapacity) {
@@ -28,21 +30,56 @@ bool OrphanTable::can_shrink() const {
          get_unreferenced_capacity() >= get_slot_capacity() * 3 / 4 + OrphanPage::kCapacity;
 }
 
-size_t OrphanTable::add_orphan(const Orphan& orphan, const PageWriter& write_page) {
+size_t OrphanTable::insert_entry(const Orphan& orphan) {
   const size_t index = unfilled_pages_.empty() ? append_page() : *unfilled_pages_.begin();
   pages_[index].items.push_back(orphan);
   if (pages_[index].items.size() == OrphanPage::kCapacity) {
     unfilled_pages_.erase(index);
   }
   ++orphan_count_;
+  return index;
+}
+
+size_t OrphanTable::add_orphan(const Orphan& orphan, const PageWriter& write_page) {
+  const size_t index = insert_entry(orphan);
   store_page(index, write_page);
   return index;
+}
+
+// The linked orphans stand for the overflow pages that are missing, and have the same bound.
+bool OrphanTable::may_link_orphan() const {
+  return is_growth_blocked &&
+         overflow_addresses_.size() * OrphanPage::kCapacity + linked_orphans_.size() <
+             kMaxLinkedOrphanCount;
+}
+
+void OrphanTable::move_linked_orphans(size_t max_size, const PageWriter& write_page) {
+  std::set<size_t> changed_indexes;
+  for (; !linked_orphans_.empty() && size() < max_size; linked_orphans_.pop_back()) {
+    const size_t index = insert_entry(linked_orphans_.back());
+    moved_page_indexes_[linked_orphans_.back().address] = index;
+    changed_indexes.insert(index);
+  }
+  for (const size_t index : changed_indexes) {
+    store_page(index, write_page);
+  }
+}
+
+std::optional<size_t> OrphanTable::find_page_index(const Orphan& orphan, size_t page_index) const {
+  if (page_index != kLinkedPageIndex) {
+    return page_index;
+  }
+  const auto moved = moved_page_indexes_.find(orphan.address);
+  return moved != moved_page_indexes_.end() ? std::optional(moved->second) : std::nullopt;
 }
 
 void OrphanTable::remove_orphan(size_t page_index, const Orphan& orphan,
                                 const PageWriter& write_page) {
   std::vector<Orphan>& orphans = pages_[page_index].items;
   orphans.erase(std::ranges::find(orphans, orphan));
+  if (orphan.is_truncation == 0) {
+    moved_page_indexes_.erase(orphan.address);
+  }
   unfilled_pages_.insert(page_index);
   --orphan_count_;
   store_page(page_index, write_page);

@@ -3,8 +3,13 @@
 // A slot allocator's inodes with no link. The slot has a fixed number of pages for them. Orphans
 // that stay referenced could fill those and block every other unlink, so the table grows by
 // overflow pages until half of the slot's capacity is left for the others, and shrinks again.
+//
+// If the volume has no space for an overflow page, further orphans are linked through their inodes.
+// That list is a stack, so no link ever changes. Its top moves into the next free entry of the
+// table, and only then can that inode be freed.
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "format/space_pages.h"
@@ -22,10 +27,14 @@ inline InodeId get_inode_id(const Orphan& orphan) {
 
 class OrphanTable {
  public:
+  // Stands for the page index of a linked orphan. See find_page_index.
+  static constexpr size_t kLinkedPageIndex = SIZE_MAX;
+
   // `pages` ends with the overflow pages, oldest first, which are at `overflow_addresses`.
   OrphanTable(const Superblock& superblock, uint32_t slot, std::vector<OrphanPage> pages,
-              std::vector<uint64_t> overflow_addresses);
+              std::vector<uint64_t> overflow_addresses, std::vector<Orphan> linked_orphans = {});
 
+  // Without the linked orphans.
   size_t size() const { return orphan_count_; }
   const std::vector<OrphanPage>& get_pages() const { return pages_; }
   // The pages in the slot that have been written.
@@ -46,11 +55,29 @@ class OrphanTable {
   // Returns the page's address, which the caller frees. Requires can_shrink().
   uint64_t remove_overflow_page(const PageWriter& write_page);
 
+  // Oldest first.
+  const std::vector<Orphan>& get_linked_orphans() const { return linked_orphans_; }
+  // FreeQueueFields::linked_orphan_address.
+  uint64_t get_linked_orphan_address() const {
+    return linked_orphans_.empty() ? 0 : linked_orphans_.back().address;
+  }
+  bool may_link_orphan() const;
+  void link_orphan(const Orphan& orphan) { linked_orphans_.push_back(orphan); }
+  // Moves linked orphans into the table until that has `max_size` entries.
+  void move_linked_orphans(size_t max_size, const PageWriter& write_page);
+  // Resolves kLinkedPageIndex. Returns nullopt while the orphan is linked.
+  std::optional<size_t> find_page_index(const Orphan& orphan, size_t page_index) const;
+
+  // The latest attempt to add an overflow page has failed.
+  bool is_growth_blocked = false;
   // The orphans that are waiting for a node to drop its references, or to rejoin.
   size_t referenced_count = 0;
 
  private:
-  size_t get_unreferenced_capacity() const { return get_capacity() - referenced_count; }
+  size_t get_unreferenced_capacity() const {
+    return get_capacity() - std::min(get_capacity(), referenced_count);
+  }
+  size_t insert_entry(const Orphan& orphan);
   size_t append_page();
   void store_page(size_t index, const PageWriter& write_page) const;
 
@@ -60,6 +87,8 @@ class OrphanTable {
   std::vector<uint64_t> overflow_addresses_;
   std::set<size_t> unfilled_pages_;
   size_t orphan_count_ = 0;
+  std::vector<Orphan> linked_orphans_;
+  std::map<uint64_t, size_t> moved_page_indexes_;  // Of formerly linked orphans, by address.
 };
 
 }  // namespace tandemfs

@@ -9,6 +9,10 @@ namespace {
 // The shares of the reservation page. The remainder holds the runs that claims divide.
 constexpr PerKind<size_t> kMaxRunCounts = {{48, SlotAllocator::kMaxPageRunCount, 128}};
 
+// The entries of an orphan table that cannot grow which open files may not take. The removal of
+// closed files can then still free space.
+constexpr size_t kClosedOrphanEntryCount = 16;
+
 // The blocks that an atomic write can touch. They fit in the share even as one run each.
 constexpr uint64_t kAtomicWriteUnitCount = kMaxAtomicWriteBytes / kBlockBytes + 1;
 static_assert(kAtomicWriteUnitCount <= kMaxRunCounts.values.back());
@@ -69,6 +73,10 @@ SlotAllocator::SlotAllocator(const Superblock& superblock, uint32_t slot,
 uint64_t SlotAllocator::get_available_unit_count(ChunkKind kind) const {
   return std::accumulate(available_[kind].begin(), available_[kind].end(), uint64_t{0},
                          [](uint64_t sum, const Run& run) { return sum + run.unit_count; });
+}
+
+size_t SlotAllocator::count_unreserved_entries() const {
+  return orphans.get_capacity() - std::min(orphans.get_capacity(), kClosedOrphanEntryCount);
 }
 
 size_t SlotAllocator::count_reservation_runs() const {
@@ -164,7 +172,7 @@ Bytes SlotAllocator::encode_reservation(Bytes image) const {
 }
 
 Bytes SlotAllocator::encode_free_queue() const {
-  FreeQueuePage page{{}, queued_};
+  FreeQueuePage page{{orphans.get_linked_orphan_address()}, queued_};
   page.items.insert(page.items.end(), draining_.begin(), draining_.end());
   return page.encode();
 }
@@ -183,11 +191,17 @@ void SlotAllocator::abandon_staged_orphan(InodeId id) {
 void SlotAllocator::apply_changes(std::vector<Claim>& claims, const SlotAllocatorChanges& changes,
                                   const PageWriter& write_page, Bytes image_buffer) {
   const size_t orphan_page_count = orphans.get_slot_page_count();
+  const uint64_t linked_orphan_address = orphans.get_linked_orphan_address();
   if (changes.added_overflow_address) {
     orphans.add_overflow_page(*changes.added_overflow_address, write_page);
     orphan_removed.notify_all();
   }
-  if (changes.added_orphan) {
+  if (changes.orphan_link) {
+    CHECK(*changes.orphan_link == linked_orphan_address);
+    orphans.link_orphan(*changes.added_orphan);
+    on_orphan_added(OrphanTable::kLinkedPageIndex, *changes.added_orphan,
+                    changes.orphan_admission_hash);
+  } else if (changes.added_orphan) {
     const size_t page_index = orphans.add_orphan(*changes.added_orphan, write_page);
     if (changes.is_added_orphan_staged) {
       staged_orphans_[get_inode_id(*changes.added_orphan)] = page_index;
@@ -200,6 +214,9 @@ void SlotAllocator::apply_changes(std::vector<Claim>& claims, const SlotAllocato
     orphans.remove_orphan(changes.removed_orphan->first, changes.removed_orphan->second,
                           write_page);
     orphan_removed.notify_all();
+  }
+  if (linked_orphan_address != 0) {
+    orphans.move_linked_orphans(count_unreserved_entries(), write_page);
   }
 
   const bool has_used_claim =
@@ -229,7 +246,8 @@ void SlotAllocator::apply_changes(std::vector<Claim>& claims, const SlotAllocato
        ++freed_count) {
     insert_run(queued_, {orphans.remove_overflow_page(write_page), 1, ChunkKind::kInodes});
   }
-  if (freed_count > 0 || !changes.returned.empty()) {
+  if (freed_count > 0 || !changes.returned.empty() ||
+      orphans.get_linked_orphan_address() != linked_orphan_address) {
     write_page(superblock_.get_free_queue_address(slot_), encode_free_queue());
     free_queue_changed.notify_all();
   }

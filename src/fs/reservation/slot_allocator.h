@@ -47,6 +47,7 @@ struct SlotAllocatorChanges {
   std::optional<Orphan> added_orphan;
   uint64_t orphan_admission_hash = 0;   // Its InodeFields::creation_admission_hash, or 0.
   bool is_added_orphan_staged = false;  // See SlotAllocator::find_staged_orphan.
+  std::optional<uint64_t> orphan_link;  // If it is a linked one: InodeFields::get_orphan_link.
   std::optional<std::pair<size_t, Orphan>> removed_orphan;  // With its page index.
   std::optional<uint64_t> added_overflow_address;  // Of a new overflow page of the orphan table.
 
@@ -113,6 +114,8 @@ class SlotAllocator {
   const std::vector<Run>& get_draining_runs() const { return draining_; }
 
   size_t get_orphan_count() const { return orphans.size(); }
+  // Whether the table has an entry for an open file. False while it has linked orphans.
+  bool has_unreserved_orphan_entry() const { return orphans.size() < count_unreserved_entries(); }
   // The last entry is for truncations, so that referenced inodes cannot block them.
   bool has_orphan_capacity(bool is_truncation) const {
     return orphans.size() + (is_truncation ? 0 : 1) < orphans.get_capacity();
@@ -149,6 +152,7 @@ class SlotAllocator {
   WaitQueue orphan_removed;  // Or the orphan table has grown.
 
  private:
+  size_t count_unreserved_entries() const;
   size_t count_reservation_runs() const;
   Bytes encode_reservation(Bytes image) const;
   Bytes encode_free_queue() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fs/transaction/orphan_link.h"
 #include "fs/transaction/transaction.h"
 
 namespace tandemfs {
@@ -13,10 +14,6 @@ namespace {
 Counter claim_wait_count("fs.waits_for_reservation");
 Counter free_queue_wait_count("fs.waits_for_free_queue");
 Counter orphan_table_wait_count("fs.waits_for_orphan_table");
-
-// The entries of an orphan table that cannot grow which open files may not take. The removal of
-// closed files can then still free space.
-constexpr size_t kClosedOrphanEntryCount = 16;
 
 Task<Status> wait_for_free_queue(SlotAllocator& slot_allocator, size_t run_count) {
   free_queue_wait_count.add();
@@ -30,15 +27,10 @@ Task<Status> wait_for_free_queue(SlotAllocator& slot_allocator, size_t run_count
   co_return {};
 }
 
-bool has_unreserved_orphan_entry(const SlotAllocator& slot_allocator) {
-  return slot_allocator.get_orphan_count() + kClosedOrphanEntryCount <
-         slot_allocator.orphans.get_capacity();
-}
-
 // `guard` is of the inode's lock, or empty.
 bool can_add_orphan(const TransactionContext& session, const SlotAllocator& slot_allocator,
                     const Orphan& orphan, const LockGuard& guard) {
-  if (orphan.is_truncation != 0 || has_unreserved_orphan_entry(slot_allocator)) {
+  if (orphan.is_truncation != 0 || slot_allocator.has_unreserved_orphan_entry()) {
     return slot_allocator.has_orphan_capacity(orphan.is_truncation != 0);
   }
   return slot_allocator.has_orphan_capacity(/*is_truncation=*/false) && guard &&
@@ -46,16 +38,21 @@ bool can_add_orphan(const TransactionContext& session, const SlotAllocator& slot
          !session.has_size_subscriber(get_inode_resource(get_inode_id(orphan)));
 }
 
+bool is_linkable(const SlotAllocatorChanges& changes) {
+  return changes.added_orphan->is_truncation == 0 && !changes.is_added_orphan_staged;
+}
+
 // The table stays full only if all its inodes are open. The timeout outlasts a recovery.
 Task<Status> wait_for_orphan_table(TransactionContext& session, SlotAllocator& slot_allocator,
-                                   Orphan orphan) {
+                                   Orphan orphan, bool is_linkable) {
   orphan_table_wait_count.add();
   const InodeId inode = get_inode_id(orphan);
   const Duration timeout = 10 * session.node.options.cluster.lease;
   co_await session.query_size_subscribers(inode);
-  while (!can_add_orphan(
-      session, slot_allocator, orphan,
-      session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive))) {
+  while (!(is_linkable && slot_allocator.orphans.may_link_orphan()) &&
+         !can_add_orphan(
+             session, slot_allocator, orphan,
+             session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive))) {
     if (!co_await slot_allocator.orphan_removed.wait_for(timeout)) {
       spdlog::error("cannot unlink: all {} entries of the orphan table are referenced inodes",
                     slot_allocator.get_orphan_count());
@@ -66,6 +63,19 @@ Task<Status> wait_for_orphan_table(TransactionContext& session, SlotAllocator& s
 }
 
 }  // namespace
+
+std::optional<uint64_t> find_orphan_link(Transaction& transaction) {
+  const TransactionContext& session = transaction.get_session();
+  const SlotAllocator& slot_allocator = *session.slot_allocator;
+  const SlotAllocatorChanges& changes = transaction.slot_allocator_changes;
+  if (!slot_allocator.orphans.may_link_orphan() || !is_linkable(changes) ||
+      can_add_orphan(
+          session, slot_allocator, *changes.added_orphan,
+          transaction.get_guard(get_inode_resource(get_inode_id(*changes.added_orphan))))) {
+    return std::nullopt;
+  }
+  return slot_allocator.orphans.get_linked_orphan_address();
+}
 
 void Transaction::free_page(ResourceId resource_id, uint64_t address, ChunkKind kind) {
   const PageType type = kind == ChunkKind::kInodes ? PageType::kFreedInode : PageType::kFreedPage;
@@ -171,12 +181,16 @@ bool Transaction::check_slot_allocator_capacity() {
   if (!slot_allocator_->has_free_queue_capacity(freed_count)) {
     // The claims stay, since a drain needs none.
     precondition_ = [=, this] { return wait_for_free_queue(*slot_allocator_, freed_count); };
+  } else if (slot_allocator_changes.orphan_link) {
+    // Otherwise the body has stored an outdated link, and runs again.
+    return slot_allocator_changes.orphan_link == find_orphan_link(*this);
   } else if (const std::optional<Orphan> orphan = slot_allocator_changes.added_orphan;
              orphan && !can_add_orphan(session_, *slot_allocator_, *orphan,
                                        get_guard(get_inode_resource(get_inode_id(*orphan))))) {
     // The table grows by a claim of its own, so no waiter may keep one.
-    std::ignore = restart_after(
-        [=, this] { return wait_for_orphan_table(session_, *slot_allocator_, *orphan); });
+    std::ignore = restart_after([=, this, may_link = is_linkable(slot_allocator_changes)] {
+      return wait_for_orphan_table(session_, *slot_allocator_, *orphan, may_link);
+    });
   }
   return !precondition_;
 }

@@ -10,6 +10,7 @@
 #include "block/storage/log_format.h"
 #include "fsck/repair/journal_salvage.h"
 #include "fsck/repair/name_repair.h"
+#include "fsck/repair/orphan_links.h"
 #include "fsck/repair/redo_log.h"
 #include "fsck/repair/superblock_repair.h"
 #include "journal/journal_area.h"
@@ -53,7 +54,7 @@ Task<Result<std::vector<uint64_t>>> rebuild_metadata(RepairContext& context,
   NameRepairResult names =
       CO_TRY(co_await repair_names(context, inodes, trees, space.get_orphan_capacity()));
   pages.free_unclaimed_pages(space);
-  CO_TRY(co_await space.store(names.orphans));
+  CO_TRY(co_await store_space_and_orphans(context, space, names.orphans));
   co_return std::move(names.unnamed_addresses);
 }
 

@@ -1,5 +1,6 @@
 // The cost of ENOSPC, in simulated time.
 
+#include "counters.h"
 #include "file_system_fixture.h"
 
 namespace tandemfs {
@@ -118,11 +119,11 @@ TEST_F(FullOrphanTableTest, LargeTruncationFreesSpace) {
   for (uint64_t index = kFileCount; create(0, root, std::to_string(index));) {
     ++index;
   }
-  int error = 0;
-  for (uint64_t index = 0; error == 0; ++index) {
-    error = get_error(unlink(0, root, std::to_string(index)));
+  const uint64_t wait_count = get_counter("fs.waits_for_orphan_table");
+  for (uint64_t index = 0; index < kFileCount; ++index) {
+    ASSERT_TRUE(unlink(0, root, std::to_string(index)));
   }
-  ASSERT_EQ(error, ENOSPC);
+  ASSERT_GT(get_counter("fs.waits_for_orphan_table"), wait_count);
 
   ASSERT_TRUE(set_attributes(0, log, {.size = 0}));
   EXPECT_TRUE(write(0, log, 0, std::string(kMebibyte, 'x')));
