@@ -10,6 +10,7 @@
 #include "block/storage/boot_id_file.h"
 #include "block/storage/log_file.h"
 #include "block/storage/loop_device.h"
+#include "block/storage/owner_record_checker.h"
 #include "block/storage/volume_ownership.h"
 #include "block/write_hold.h"
 #include "net/tcp.h"
@@ -30,13 +31,12 @@ constexpr std::chrono::milliseconds kReplayReportInterval(100);
 // One event loop with the connections that were assigned to it.
 class ServerThread {
  public:
-  // `shared_ownership` is null if no other host can take the volume over.
-  ServerThread(const BlockServerOptions& options, ImageStore& store,
-               const VolumeOwnership* shared_ownership, boost::asio::thread_pool& workers,
-               boost::asio::thread_pool& stream_workers)
+  // `checker` is null if no other host can take the volume over.
+  ServerThread(const BlockServerOptions& options, ImageStore& store, OwnerRecordChecker* checker,
+               boost::asio::thread_pool& workers, boost::asio::thread_pool& stream_workers)
       : loop_(options.key),
         device_(loop_, store, workers, stream_workers),
-        confirmer_(create_confirmer(shared_ownership)),
+        confirmer_(checker != nullptr ? checker->create_confirmer(loop_) : nullptr),
         thread_([this, polling_duration = options.polling_duration] {
           loop_.set_polling_duration(polling_duration);
           prctl(PR_SET_NAME, "block-loop");
@@ -61,15 +61,6 @@ class ServerThread {
   BlockDevice& get_device() { return device_; }
 
  private:
-  std::unique_ptr<OwnershipConfirmer> create_confirmer(const VolumeOwnership* ownership) {
-    if (ownership == nullptr) {
-      return nullptr;
-    }
-    return std::make_unique<OwnershipConfirmer>([this, ownership] {
-      return device_.run_on_worker([ownership] { return ownership->check_record(); });
-    });
-  }
-
   Task<> serve_until_stopped() {
     co_await stop_event_.wait();
     connections_.close();
@@ -137,11 +128,13 @@ class ThreadedImageServer final : public ImageServer {
     const uint32_t thread_count = options.thread_count != 0
                                       ? options.thread_count
                                       : std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
-    const VolumeOwnership* shared_ownership =
-        is_shared_storage(*image_) ? ownership_.get() : nullptr;
+    if (ownership_ && is_shared_storage(*image_)) {
+      owner_record_checker_ =
+          std::make_unique<OwnerRecordChecker>([this] { return ownership_->check_record(); });
+    }
     for (uint32_t index = 0; index < thread_count; ++index) {
-      threads_.push_back(std::make_unique<ServerThread>(options, *store_, shared_ownership,
-                                                        workers_, stream_workers_));
+      threads_.push_back(std::make_unique<ServerThread>(
+          options, *store_, owner_record_checker_.get(), workers_, stream_workers_));
     }
     const Scheduler::Activation wall_clock_source(threads_.front()->get_loop());
     server_ = TRY(BlockServer::create(threads_.front()->get_device(), *fence_store_,
@@ -262,7 +255,8 @@ class ThreadedImageServer final : public ImageServer {
   // A failed write costs at most a fence.
   std::function<void()> create_replay_reporter() {
     return [this, report_time = WriteLease::read_clock()]() mutable {
-      if (const Instant now = WriteLease::read_clock(); now >= report_time + kReplayReportInterval) {
+      if (const Instant now = WriteLease::read_clock();
+          now >= report_time + kReplayReportInterval) {
         report_time = now;
         std::ignore = write_sector_struct(*image_, kReplayProgressOffset,
                                           now.time_since_epoch().count(), Durability::kVolatile);
@@ -323,6 +317,7 @@ class ThreadedImageServer final : public ImageServer {
     for (const auto& thread : threads_) {
       thread->stop();
     }
+    owner_record_checker_.reset();
     workers_.join();
     stream_workers_.join();
     progress_thread_ = {};
@@ -341,6 +336,7 @@ class ThreadedImageServer final : public ImageServer {
   std::unique_ptr<File> log_;
   std::vector<std::unique_ptr<ServerThread>> threads_;  // The store's threads post to their loops.
   std::unique_ptr<ImageStore> store_;
+  std::unique_ptr<OwnerRecordChecker> owner_record_checker_;
   std::unique_ptr<BlockServer> server_;
   boost::asio::thread_pool workers_{kWorkerCount};
   boost::asio::thread_pool stream_workers_{kStreamWorkerCount};

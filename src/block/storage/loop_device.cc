@@ -20,21 +20,10 @@ constexpr size_t kMaxAllocationCount = 2;
 
 }  // namespace
 
-GroupCommitter::Callback LoopDevice::create_callback(
-    const std::shared_ptr<Completion>& completion) {
-  return [&loop = loop_, completion](const Status& status) {
-    loop.post([completion, status] {
-      completion->status = status;
-      completion->event.set();
-    });
-  };
-}
-
 Task<Status> LoopDevice::run_on_worker(std::function<Status()> job) {
   const auto completion = std::make_shared<Completion>();
-  boost::asio::post(workers_, [job = std::move(job), callback = create_callback(completion)] {
-    callback(job());
-  });
+  boost::asio::post(workers_, [job = std::move(job), callback = create_completion_callback(
+                                                         loop_, completion)] { callback(job()); });
   co_await completion->event.wait();
   co_return completion->status;
 }
@@ -79,7 +68,7 @@ Task<Status> LoopDevice::write_streamed(uint64_t offset, ByteSpan data) {
   } guard{job_end->get_future()};
   const auto completion = std::make_shared<Completion>();
   boost::asio::post(stream_workers_, [&store = store_, offset, data, job_end,
-                                      callback = create_callback(completion)] {
+                                      callback = create_completion_callback(loop_, completion)] {
     store.write_streamed(offset, data, callback);
     job_end->set_value();
   });
@@ -104,7 +93,7 @@ Task<Status> LoopDevice::write_durably_by(uint64_t offset, ByteSpan data, Instan
 }
 
 Task<Status> LoopDevice::commit_by(Instant due_time) {
-  const uint64_t commit_number = request_commit();
+  const uint64_t commit_number = commit_waiter_.request_commit();
   const bool is_due_later = get_iteration_time() < due_time;
   // The loop wakes once if it waits first for the later of the two events.
   if (is_due_later && !was_commit_late_) {
@@ -113,7 +102,7 @@ Task<Status> LoopDevice::commit_by(Instant due_time) {
       co_return Status();
     }
   }
-  const Status status = co_await wait_for_commit(commit_number);
+  const Status status = co_await commit_waiter_.wait_for_commit(commit_number);
   if (is_due_later) {
     was_commit_late_ = get_iteration_time() > due_time;
     late_commit_counter.add(was_commit_late_ ? 1 : 0);
@@ -173,24 +162,8 @@ Task<Status> LoopDevice::write_as_space_allows(uint64_t offset, ByteSpan data) {
   co_return Status();
 }
 
-Task<Status> LoopDevice::flush() { co_return co_await wait_for_commit(request_commit()); }
-
-uint64_t LoopDevice::request_commit() {
-  GroupCommitter& committer = store_.get_committer();
-  if (requested_commit_number_ != committer.get_next_commit_number()) {
-    requested_commit_number_ = committer.request_commit();
-  }
-  return requested_commit_number_;
-}
-
-Task<Status> LoopDevice::wait_for_commit(uint64_t commit_number) {
-  if (std::exchange(awaited_commit_number_, commit_number) != commit_number) {
-    commit_completion_ = std::make_shared<Completion>();
-    store_.get_committer().call_after_commit(commit_number, create_callback(commit_completion_));
-  }
-  const auto completion = commit_completion_;
-  co_await completion->event.wait();
-  co_return completion->status;
+Task<Status> LoopDevice::flush() {
+  co_return co_await commit_waiter_.wait_for_commit(commit_waiter_.request_commit());
 }
 
 Task<Status> LoopDevice::discard(uint64_t offset, uint64_t length) {

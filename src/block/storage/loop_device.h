@@ -2,8 +2,8 @@
 
 #include <boost/asio/thread_pool.hpp>
 
+#include "block/storage/commit_waiter.h"
 #include "block/storage/image_store.h"
-#include "net/event_loop.h"
 
 namespace tandemfs {
 
@@ -14,7 +14,11 @@ class LoopDevice final : public BlockDevice {
  public:
   LoopDevice(EventLoop& loop, ImageStore& store, boost::asio::thread_pool& workers,
              boost::asio::thread_pool& stream_workers)
-      : loop_(loop), store_(store), workers_(workers), stream_workers_(stream_workers) {}
+      : loop_(loop),
+        store_(store),
+        workers_(workers),
+        stream_workers_(stream_workers),
+        commit_waiter_(loop, store.get_committer()) {}
 
   uint64_t get_size() const override { return store_.get_size(); }
   Task<Result<Bytes>> read(uint64_t offset, uint64_t length) override;
@@ -28,17 +32,8 @@ class LoopDevice final : public BlockDevice {
   Task<Status> allocate_range(uint64_t offset, uint64_t length) override;
   Task<Status> extend(uint64_t size) override;
 
-  Task<Status> run_on_worker(std::function<Status()> job);
-
  private:
-  // Shared with another thread, because the waiting coroutines may be cancelled.
-  struct Completion {
-    Event event;
-    Status status;
-  };
-
-  // Returns a function that any thread may call to set `completion`.
-  GroupCommitter::Callback create_callback(const std::shared_ptr<Completion>& completion);
+  Task<Status> run_on_worker(std::function<Status()> job);
   Task<Status> write_streamed(uint64_t offset, ByteSpan data);
   Task<Status> write_buffered(uint64_t offset, ByteSpan data);
   Task<Status> write_as_space_allows(uint64_t offset, ByteSpan data);
@@ -47,17 +42,12 @@ class LoopDevice final : public BlockDevice {
   Task<Status> run_in_turn(Task<Status> write);
   // Requests a commit, and waits for it and possibly until `due_time`.
   Task<Status> commit_by(Instant due_time);
-  uint64_t request_commit();
-  Task<Status> wait_for_commit(uint64_t commit_number);
 
   EventLoop& loop_;
   ImageStore& store_;
   boost::asio::thread_pool& workers_;
   boost::asio::thread_pool& stream_workers_;
-  uint64_t requested_commit_number_ = 0;
-  // The commit that this loop last began to wait for. All its waiters share one wakeup.
-  std::shared_ptr<Completion> commit_completion_;
-  uint64_t awaited_commit_number_ = 0;
+  CommitWaiter commit_waiter_;
   bool was_commit_late_ = false;  // For the last write that had a due time.
   // The writes that have found the cache or the log full, or such a write ahead of them, take
   // turns.

@@ -1,6 +1,9 @@
 #include "block/ownership_confirmer.h"
 
+#include <semaphore>
+
 #include "base/planted_bug.h"
+#include "block/storage/owner_record_checker.h"
 #include "protocol_fixture.h"
 
 namespace tandemfs {
@@ -8,51 +11,100 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class OwnershipConfirmerTest : public ProtocolFixture {
+// A check sees the record as it is at its start, and returns once the test releases it.
+class OwnershipConfirmerTest : public testing::Test {
  protected:
-  // Sees the record as it is at the start, and returns 10 ms later.
-  Task<Status> check_owner_record() {
-    ++check_count;
+  using PendingResult = std::shared_ptr<std::optional<bool>>;
+
+  Status check_owner_record() {
     const Status status = is_owner ? Status() : make_error(EBUSY);
-    co_await sleep_for(10ms);
-    co_return status;
+    ++check_count;
+    check_count.notify_all();
+    check_permits.acquire();
+    return status;
   }
 
-  bool is_owner = true;
-  int check_count = 0;
-  OwnershipConfirmer confirmer{[this] { return check_owner_record(); }};
+  static Task<> store_result(OwnershipConfirmer& confirmer, PendingResult result) {
+    *result = co_await confirmer.confirm_ownership();
+  }
+
+  Task<PendingResult> spawn_call(OwnershipConfirmer& confirmer) {
+    const auto result = std::make_shared<std::optional<bool>>();
+    calls.spawn(store_result(confirmer, result));
+    co_await sleep_for(1ms);
+    co_return result;
+  }
+
+  static Task<bool> await_result(PendingResult result) {
+    while (!*result) {
+      co_await sleep_for(1ms);
+    }
+    co_return **result;
+  }
+
+  // Returns once the first check has started.
+  PendingResult start_call(size_t confirmer_index) {
+    PendingResult result = loop.run(spawn_call(*confirmers[confirmer_index]));
+    check_count.wait(0);
+    return result;
+  }
+
+  bool wait_for_result(const PendingResult& result) { return loop.run(await_result(result)); }
+
+  std::atomic<bool> is_owner = true;
+  std::atomic<int> check_count = 0;
+  std::counting_semaphore<> check_permits{0};
+  EventLoop loop{generate_cluster_key()};
+  OwnerRecordChecker checker{[this] { return check_owner_record(); }};
+  std::array<std::unique_ptr<OwnershipConfirmer>, 2> confirmers = {checker.create_confirmer(loop),
+                                                                   checker.create_confirmer(loop)};
+  TaskScope calls;
 };
 
 TEST_F(OwnershipConfirmerTest, CheckThatStartedBeforeACallDoesNotConfirmIt) {
-  const auto early_result = start(confirmer.confirm_ownership());
-  simulator.run_for(1ms);
+  const PendingResult early_result = start_call(0);
   is_owner = false;
-  EXPECT_FALSE(run(confirmer.confirm_ownership()));
-  EXPECT_EQ(*early_result, true);
+  const std::array late_results = {start_call(0), start_call(1)};
+  check_permits.release(100);
+  EXPECT_TRUE(wait_for_result(early_result));
+  EXPECT_FALSE(wait_for_result(late_results[0]));
+  EXPECT_FALSE(wait_for_result(late_results[1]));
 }
 
 TEST_F(OwnershipConfirmerTest, CallsThatArriveDuringOneCheckShareTheNext) {
-  std::vector<std::shared_ptr<std::optional<bool>>> results;
-  for (int index = 0; index < 50; ++index) {
-    results.push_back(start(confirmer.confirm_ownership()));
-    simulator.run_for(100us);
+  std::vector<PendingResult> results(50);
+  for (size_t index = 0; index < results.size(); ++index) {
+    results[index] = start_call(index % confirmers.size());
   }
-  simulator.run_for(1s);
-  for (const auto& result : results) {
-    EXPECT_EQ(*result, true);
+  check_permits.release(100);
+  for (const PendingResult& result : results) {
+    EXPECT_TRUE(wait_for_result(result));
   }
   EXPECT_EQ(check_count, 2);
 }
 
 TEST_F(OwnershipConfirmerTest, FailedCheckAffectsNoLaterCall) {
+  check_permits.release(100);
   is_owner = false;
-  EXPECT_FALSE(run(confirmer.confirm_ownership()));
+  EXPECT_FALSE(wait_for_result(start_call(0)));
   is_owner = true;
-  EXPECT_TRUE(run(confirmer.confirm_ownership()));
+  EXPECT_TRUE(wait_for_result(start_call(0)));
 }
 
+class SimulatedConfirmer final : public OwnershipConfirmer {
+ public:
+  // Sees the record as it is at the start, and returns 10 ms later.
+  Task<bool> confirm_ownership() override {
+    const bool was_owner = is_owner;
+    co_await sleep_for(10ms);
+    co_return was_owner;
+  }
+
+  bool is_owner = true;
+};
+
 // The server's lease stays valid, as if its clock had been stopped during the takeover.
-class ReplacedServerTest : public OwnershipConfirmerTest {
+class ReplacedServerTest : public ProtocolFixture {
  protected:
   ~ReplacedServerTest() override { simulator.kill_all_processes(); }
 
@@ -70,7 +122,7 @@ class ReplacedServerTest : public OwnershipConfirmerTest {
     server_process->spawn(serve_with_confirmer());
     simulator.run_for(1ms);
     const auto client = connect_writer(0);
-    is_owner = false;
+    confirmer.is_owner = false;
     const WriteSegment release{.length = kBlockBytes, .sectors = kReleasedSectors};
     const std::map<std::string, std::shared_ptr<std::optional<Status>>> results = {
         {"ping", start(client->confirm_registration())},
@@ -87,6 +139,8 @@ class ReplacedServerTest : public OwnershipConfirmerTest {
     }
     return names;
   }
+
+  SimulatedConfirmer confirmer;
 };
 
 TEST_F(ReplacedServerTest, AnswersNoRequestThatNeedNotWriteTheDevice) {
