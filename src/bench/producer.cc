@@ -76,6 +76,8 @@ class Producer {
       uint16_t unset_host = 0;
       state_.deliveries[name_id].host.compare_exchange_strong(unset_host,
                                                               options_.get_host(mount_index_));
+      uint32_t unset_seconds = 0;
+      state_.name_seconds[name_id].compare_exchange_strong(unset_seconds, std::time(nullptr));
     }
     const ByteSpan body =
         encode_message(options_.workload.run_id, id, state_.workload.get_size_bytes(id), buffer_);

@@ -24,10 +24,15 @@ uint64_t compute_record_checksum(const nlohmann::json& workload, ByteSpan delive
 }  // namespace
 
 Status write_record(const RunState& state, File& file) {
-  const ByteSpan deliveries(reinterpret_cast<const uint8_t*>(state.deliveries.data()),
-                            state.get_started_count() * sizeof(Delivery));
+  const uint64_t count = state.get_started_count();
+  Bytes deliveries;
+  append_bytes(deliveries, {reinterpret_cast<const uint8_t*>(state.deliveries.data()),
+                            count * sizeof(Delivery)});
+  append_bytes(deliveries, {reinterpret_cast<const uint8_t*>(state.name_seconds.data()),
+                            count * sizeof(uint32_t)});
   const nlohmann::json workload = state.options.workload;
   const nlohmann::json header = {{"workload", workload},
+                                 {"has_name_seconds", true},
                                  {"checksum", compute_record_checksum(workload, deliveries)}};
   TRY(file.write_all(as_byte_span(header.dump() + "\n")));
   TRY(file.write_all(deliveries));
@@ -48,9 +53,15 @@ Result<std::unique_ptr<RunState>> read_record(BenchOptions options) {
   options.workload = header["workload"];
   options.delivery_count = 0;
   auto state = std::make_unique<RunState>(options);
-  std::ranges::copy(deliveries, reinterpret_cast<uint8_t*>(state->deliveries.data()));
   Counters& counters = state->get_counters();
-  counters.next_id = deliveries.size() / sizeof(Delivery);
+  counters.next_id =
+      deliveries.size() /
+      (sizeof(Delivery) + (header.contains("has_name_seconds") ? sizeof(uint32_t) : 0));
+  const size_t byte_count = counters.next_id * sizeof(Delivery);
+  std::ranges::copy(deliveries.first(byte_count),
+                    reinterpret_cast<uint8_t*>(state->deliveries.data()));
+  std::ranges::copy(deliveries.subspan(byte_count),
+                    reinterpret_cast<uint8_t*>(state->name_seconds.data()));
   counters.acknowledged_count = std::ranges::count_if(
       state->deliveries.first(counters.next_id),
       [](const Delivery& delivery) { return delivery.has_flag(Delivery::kAcknowledged); });

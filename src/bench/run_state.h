@@ -104,9 +104,9 @@ struct Counters {
 class RunState {
  public:
   explicit RunState(const BenchOptions& run_options)
-      : options(run_options),
-        workload(run_options.workload, [this](uint64_t id) { return deliveries[id].host.load(); }) {
-  }
+      : options(run_options), workload(run_options.workload, [this](uint64_t id) {
+          return Workload::NameOrigin{deliveries[id].host, name_seconds[id]};
+        }) {}
 
   Counters& get_counters() const { return counters_.front(); }
   uint64_t get_delivery_limit() const {
@@ -134,6 +134,8 @@ class RunState {
   const BenchOptions options;
   const Workload workload;
   SharedArray<Delivery> deliveries{kMaxDeliveryCount};
+  // The time in the names with each id. It is set before their first use.
+  SharedArray<std::atomic<uint32_t>> name_seconds{kMaxDeliveryCount};
   SharedArray<MountState> mounts{kMaxMountCount};
 
  private:

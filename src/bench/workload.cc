@@ -25,10 +25,10 @@ std::string format_host_name(uint64_t host) {
   return host == 0 ? "mx.mail.example" : fmt::format("mx{}.mail.example", host);
 }
 
-Workload::Workload(WorkloadOptions options, HostFunction get_host)
+Workload::Workload(WorkloadOptions options, OriginFunction get_origin)
     : options_(std::move(options)),
-      get_host_(std::move(get_host)),
-      name_prefix_(fmt::format("{}.R{:016x}Q", options_.start_unix_seconds, options_.run_id)) {
+      get_origin_(std::move(get_origin)),
+      run_text_(fmt::format(".R{:016x}Q", options_.run_id)) {
   double total = 0;
   for (uint32_t rank = 1; rank <= get_mailbox_count(); ++rank) {
     total += std::pow(rank, -options_.zipf_exponent);
@@ -90,8 +90,10 @@ std::string Workload::get_mailbox_path(uint32_t mailbox) const {
 }
 
 std::string Workload::format_path(std::string_view subdirectory, uint64_t id) const {
-  return fmt::format("{}/{}/{}{}.{}", get_mailbox_path(get_mailbox(id)), subdirectory, name_prefix_,
-                     id, format_host_name(get_host_ ? get_host_(id) : 0));
+  const NameOrigin origin = get_origin_ ? get_origin_(id) : NameOrigin();
+  return fmt::format("{}/{}/{}{}{}.{}", get_mailbox_path(get_mailbox(id)), subdirectory,
+                     origin.unix_seconds != 0 ? origin.unix_seconds : options_.start_unix_seconds,
+                     run_text_, id, format_host_name(origin.host));
 }
 
 std::string Workload::get_temporary_path(uint64_t id) const {
@@ -108,8 +110,9 @@ std::string Workload::get_claimed_path(uint64_t id) const {
 
 std::optional<uint64_t> Workload::parse_name(std::string_view name) const {
   uint64_t id = 0;
-  if (!name.starts_with(name_prefix_) ||
-      std::from_chars(name.data() + name_prefix_.size(), name.data() + name.size(), id).ec !=
+  name.remove_prefix(std::min(name.find('.'), name.size()));
+  if (!name.starts_with(run_text_) ||
+      std::from_chars(name.data() + run_text_.size(), name.data() + name.size(), id).ec !=
           std::errc()) {
     return std::nullopt;
   }

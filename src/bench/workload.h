@@ -17,10 +17,14 @@ std::string format_host_name(uint64_t host);
 // Paths are relative to a mount.
 class Workload {
  public:
-  // Returns the number of the host in the names with an id, or 0 for the default host.
-  using HostFunction = std::function<uint16_t(uint64_t id)>;
+  // Who has made the names with an id, and when.
+  struct NameOrigin {
+    uint16_t host = 0;          // 0 for the default host.
+    uint32_t unix_seconds = 0;  // 0 for the start of the run.
+  };
+  using OriginFunction = std::function<NameOrigin(uint64_t id)>;
 
-  explicit Workload(WorkloadOptions options, HostFunction get_host = {});
+  explicit Workload(WorkloadOptions options, OriginFunction get_origin = {});
 
   const WorkloadOptions& get_options() const { return options_; }
   uint32_t get_mailbox_count() const;
@@ -45,8 +49,8 @@ class Workload {
   std::string format_path(std::string_view subdirectory, uint64_t id) const;
 
   WorkloadOptions options_;
-  HostFunction get_host_;
-  std::string name_prefix_;
+  OriginFunction get_origin_;
+  std::string run_text_;  // Between the time and the id of a name.
   std::vector<double> cumulative_mailbox_weights_;
 };
 
