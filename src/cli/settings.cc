@@ -227,7 +227,8 @@ const std::map<std::string_view, bool OptimizationOptions::*> kOptimizations = {
     {"server_priority", &OptimizationOptions::disables_server_priority},
     {"rename_absorption", &OptimizationOptions::disables_rename_coalescing},
     {"snapshot_listing", &OptimizationOptions::disables_snapshot_listing},
-    {"spare_cpu_polling", &OptimizationOptions::disables_spare_cpu_polling}};
+    {"spare_cpu_polling", &OptimizationOptions::disables_spare_cpu_polling},
+    {"time_slices", &OptimizationOptions::disables_time_slices}};
 
 Status parse_disabled_optimizations(std::string_view text, Settings& settings) {
   settings.optimizations = {};

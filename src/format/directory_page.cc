@@ -74,12 +74,9 @@ std::vector<DirectoryEntry> find_verified_entries(const Superblock& superblock, 
       continue;
     }
     const DirectoryEntry entry = DirectoryEntry::decode(block.data());
-    const auto has_hash = [&](NameHashVersion version) {
-      return entry.hash == hash_name(superblock, entry.name, version);
-    };
     if (!entry.name.empty() && entry.inode_address % kSectorBytes == 0 &&
         superblock.is_allocatable_range(entry.inode_address, kSectorBytes) &&
-        (has_hash(NameHashVersion::kPlain) || has_hash(NameHashVersion::kHostGroups))) {
+        is_possible_name_hash(superblock, entry.name, entry.hash)) {
       entries.push_back(entry);
     }
   }

@@ -86,7 +86,8 @@ inline constexpr size_t kMaxDirectoryChildCount = DirectoryPage::kCapacity / siz
 struct HashedName {
   std::string_view text;
   uint64_t hash = 0;
-  bool has_host_group = false;  // A hint: whether the node has seen other names of its host.
+  bool has_host_group = false;      // A hint: whether the node has seen other names of its host.
+  std::optional<uint64_t> seconds;  // From parse_name_seconds.
 };
 
 // The offset of an entry in the `items` of a bucket, or their end if it is absent.

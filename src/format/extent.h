@@ -3,6 +3,8 @@
 // The entries of an extent tree, and the pages that hold them. The checksums of a file's blocks
 // follow their extent in the same page, so they need no I/O of their own and commit with it.
 
+#include <variant>
+
 #include "base/small_vector.h"
 #include "format/page.h"
 
@@ -76,26 +78,34 @@ void append_extents(Bytes& image, std::span<const Extent> entries, size_t capaci
 // Appends to `entries`. Returns false if `bytes` is malformed or exceeds `capacity_bytes`.
 bool decode_extents(ByteSpan bytes, size_t capacity_bytes, ExtentList& entries);
 
-// Like Page, for items of variable length.
-template <PageType kPageType, PackedStruct FieldsType>
+// Like Page, for items of variable length. A page with a Schedule type stores that instead if its
+// fields say so.
+template <PageType kPageType, PackedStruct FieldsType, typename Schedule = std::monostate>
 struct ExtentPage : FieldsType {
   using Fields = FieldsType;
   static constexpr PageType kType = kPageType;
   static constexpr size_t kCapacityBytes =
       get_page_bytes(kType) - sizeof(PageHeader) - sizeof(Fields);
+  static constexpr bool kHasSchedule = !std::is_same_v<Schedule, std::monostate>;
 
   ExtentList items;
+  [[no_unique_address]] Schedule slice_schedule;
 
   bool is_packed() const { return needs_packing(items, kCapacityBytes); }
 
-  // Returns an unsealed image.
-  Bytes encode() const {
+  // Returns an unsealed image. `image` is an empty buffer for it.
+  Bytes encode(Bytes image = {}) const {
     const size_t item_bytes = sum_entry_bytes(items);
     CHECK(item_bytes <= kCapacityBytes);
-    Bytes image;
     image.reserve(sizeof(PageHeader) + sizeof(Fields) + item_bytes);
     append_struct(image, PageHeader{.type = kType});
     append_struct<Fields>(image, *this);
+    if constexpr (kHasSchedule) {
+      if (this->has_slice_schedule()) {
+        slice_schedule.append_to(image);
+        return image;
+      }
+    }
     append_extents(image, items, kCapacityBytes);
     return image;
   }
@@ -107,6 +117,11 @@ struct ExtentPage : FieldsType {
       return false;
     }
     std::memcpy(static_cast<Fields*>(this), &image[sizeof(PageHeader)], sizeof(Fields));
+    if constexpr (kHasSchedule) {
+      if (this->has_slice_schedule()) {
+        return slice_schedule.decode_from(image.subspan(kFixedBytes));
+      }
+    }
     return image.size() == kFixedBytes ||
            decode_extents(image.subspan(kFixedBytes), kCapacityBytes, items);
   }

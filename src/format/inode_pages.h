@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include "format/extent.h"
 #include "format/name_hash.h"
 
@@ -23,9 +25,11 @@ inline constexpr uint16_t kInodeFlagBuffered = 8;
 inline constexpr uint16_t kInodeFlagDataLost = 16;
 // No write call that has appended without the append lock is in progress.
 inline constexpr uint16_t kInodeFlagLockedAppends = 32;
-inline constexpr uint16_t kKnownInodeFlags = kInodeFlagTruncating | kInodeFlagHasAcl |
-                                             kInodeFlagHostGroups | kInodeFlagBuffered |
-                                             kInodeFlagDataLost | kInodeFlagLockedAppends;
+// A directory whose inode holds a SliceSchedule.
+inline constexpr uint16_t kInodeFlagTimeSlices = 64;
+inline constexpr uint16_t kKnownInodeFlags =
+    kInodeFlagTimeSlices | kInodeFlagTruncating | kInodeFlagHasAcl | kInodeFlagHostGroups |
+    kInodeFlagBuffered | kInodeFlagDataLost | kInodeFlagLockedAppends;
 // The change time of an orphan of which some blocks have been freed. No call may use it any more.
 inline constexpr int64_t kFreeingChangeTimeNs = 0;
 
@@ -74,6 +78,7 @@ struct InodeFields {
     return (flags & kInodeFlagHostGroups) != 0 ? NameHashVersion::kHostGroups
                                                : NameHashVersion::kPlain;
   }
+  bool has_slice_schedule() const { return (flags & kInodeFlagTimeSlices) != 0 && S_ISDIR(mode); }
   std::optional<uint64_t> get_legacy_checksum() const {
     return legacy_checksum_version == data_change_count + 1 ? std::optional(legacy_checksum)
                                                             : std::nullopt;
@@ -82,7 +87,7 @@ struct InodeFields {
 };
 
 // The items are the root of the extent tree.
-using InodePage = ExtentPage<PageType::kInode, InodeFields>;
+using InodePage = ExtentPage<PageType::kInode, InodeFields, SliceSchedule>;
 
 struct ExtentNodeFields {
   uint64_t inode_address = 0;

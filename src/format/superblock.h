@@ -38,6 +38,8 @@ inline constexpr uint64_t kFeatureUncountedSubdirectories = 8;
 inline constexpr uint64_t kFeatureTruncationEntries = 16;
 // An inode or an extent node may be packed. See format/extent.h.
 inline constexpr uint64_t kFeaturePackedExtents = 32;
+// A directory may have kInodeFlagTimeSlices.
+inline constexpr uint64_t kFeatureTimeSlices = 0x40;
 // The space between the region table's capacity and the chunks is a quarantine; see quarantine.h.
 inline constexpr uint64_t kFeatureQuarantine = 0x80;
 // The slots fill the space up to the region table, and each ends with a part of the LogArea.
@@ -45,9 +47,9 @@ inline constexpr uint64_t kFeatureLogArea = 0x100;
 // A free queue page may start a list of orphans.
 inline constexpr uint64_t kFeatureLinkedOrphans = 0x200;
 inline constexpr uint64_t kKnownFeatures =
-    kFeatureLinkedOrphans | kFeatureLogArea | kFeatureQuarantine | kFeaturePackedExtents |
-    kFeatureTruncationEntries | kFeatureUncountedSubdirectories | kFeatureGrown | kFeatureXattrs |
-    kFeatureUnwrittenExtents;
+    kFeatureLinkedOrphans | kFeatureLogArea | kFeatureQuarantine | kFeatureTimeSlices |
+    kFeaturePackedExtents | kFeatureTruncationEntries | kFeatureUncountedSubdirectories |
+    kFeatureGrown | kFeatureXattrs | kFeatureUnwrittenExtents;
 // Set while the volume is inconsistent because of a repair in progress.
 inline constexpr uint64_t kFeatureRepairPending = uint64_t{1} << 63;
 

@@ -36,6 +36,9 @@ struct MountOptions {
   LockClient::Options locks;
   Journal::Options journal;
   OptimizationOptions optimizations;
+  // A review gives each time slice of a directory between one and two times this many bytes of
+  // entries. That is about 3,000 buckets, at which 40,000 deliveries a second rarely collide.
+  uint64_t min_slice_bytes = 8 * kMebibyte;
   // Freed space that stays unused for this long is discarded. nullopt: never.
   std::optional<Duration> discard_delay = kDefaultDiscardDelay;
   // Stores a file that is written in small pieces in one flush for each MiB, instead of one for

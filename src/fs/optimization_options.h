@@ -4,7 +4,7 @@ namespace tandemfs {
 
 // Each flag turns off one optimization, so that its effect can be measured alone. Set one only for
 // a measurement. All give the same results; what each costs is in journal/delivery-cost.md,
-// directory-cache.md, hot-directories.md, listings.md, one-name.md and
+// directory-cache.md, hot-directories.md, listings.md, one-name.md, time-slices.md and
 // whole-workloads.md.
 struct OptimizationOptions {
   bool disables_contention_split = false;
@@ -20,6 +20,7 @@ struct OptimizationOptions {
   bool disables_rename_coalescing = false;
   bool disables_snapshot_listing = false;
   bool disables_spare_cpu_polling = false;
+  bool disables_time_slices = false;
 };
 
 }  // namespace tandemfs

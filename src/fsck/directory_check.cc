@@ -233,10 +233,11 @@ class DirectoryChecker {
   // Messages identify an entry by its hash, because a name may hold any bytes.
   void check_name(const PageReference& reference, std::span<const DirectoryEntry> preceding,
                   const DirectoryEntry& entry) {
+    const DirectoryState& directory = directories_[reference.directory_index];
     if (!is_valid_name(entry.name)) {
       add_entry_error(reference, entry, "has an invalid name");
-    } else if (entry.hash != hash_name(context_.superblock, entry.name,
-                                       directories_[reference.directory_index].name_hash_version)) {
+    } else if (entry.hash != hash_name(context_.superblock, entry.name, directory.name_hash_version,
+                                       inodes_.get_slice_schedule(directory.address))) {
       add_entry_error(reference, entry, "does not have the hash of its name");
     }
     for (auto other = preceding.rbegin(); other != preceding.rend() && other->hash == entry.hash;

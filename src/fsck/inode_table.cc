@@ -68,9 +68,18 @@ Task<Status> InodeTable::load_inodes(std::span<const uint64_t> addresses, ChunkK
       directories_.push_back({address, inode->directory_root_address, inode->parent_address,
                               inode->generation, inode->get_name_hash_version()});
     }
+    if (inode->has_slice_schedule()) {
+      slice_schedules_[address] = inode->slice_schedule;
+    }
     CO_TRY(co_await check_extent_tree(context_, space_, address, *inode));
   }
   co_return Status();
+}
+
+const SliceSchedule& InodeTable::get_slice_schedule(uint64_t directory_address) const {
+  static const SliceSchedule kEmptySchedule;
+  const auto found = slice_schedules_.find(directory_address);
+  return found != slice_schedules_.end() ? found->second : kEmptySchedule;
 }
 
 bool InodeTable::check_fields(uint64_t address, const InodePage& inode) {
@@ -84,6 +93,10 @@ bool InodeTable::check_fields(uint64_t address, const InodePage& inode) {
     context_.add_error("inode {:#x} has size {}, above the limit", address, inode.size);
   } else if ((inode.flags & ~kKnownInodeFlags) != 0) {
     context_.add_error("inode {:#x} has unknown flags {:#x}", address, inode.flags);
+  } else if (inode.has_slice_schedule() &&
+             (context_.superblock.required_features & kFeatureTimeSlices) == 0) {
+    context_.add_error("directory {:#x} has time slices, but the volume lacks that feature",
+                       address);
   } else if (!inode.items.empty() && !S_ISREG(inode.mode) && !S_ISLNK(inode.mode)) {
     context_.add_error("inode {:#x} of mode {:#o} has extents", address, inode.mode);
   } else {

@@ -29,6 +29,8 @@ class InodeTable : public InodeMap {
   // Sorted by address.
   const std::vector<DirectoryState>& get_directories() const { return directories_; }
 
+  const SliceSchedule& get_slice_schedule(uint64_t directory_address) const;
+
   // The sum of the link counts that the inodes state.
   uint64_t get_link_count() const { return link_count_; }
 
@@ -46,6 +48,7 @@ class InodeTable : public InodeMap {
   CheckContext& context_;
   SpaceMap& space_;
   std::vector<DirectoryState> directories_;
+  std::map<uint64_t, SliceSchedule> slice_schedules_;  // By address, of the few that have one.
   uint64_t link_count_ = 0;
 };
 

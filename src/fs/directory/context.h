@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fs/allocation/context.h"
 #include "fs/directory/consumption_predictor.h"
@@ -32,6 +33,7 @@ struct DirectoryContext : AllocationContext {
   NameEventSubscriber name_event_subscriber{*this, name_event_publisher};
   // For each directory with a merge in progress, further arguments of schedule_bucket_merge.
   std::map<InodeId, std::map<uint64_t, int64_t>> pending_merges;
+  std::set<InodeId> reviewed_directories;  // Those with a task of slice_review.h.
   // Until when each directory, by inode number, is expected to consist mostly of empty buckets.
   std::map<uint64_t, Instant> sparse_directories;
 

@@ -286,7 +286,7 @@ void Directory::request_retries() const {
 }
 
 void Directory::depend_on_name_only(HashedName name) const {
-  transaction_->depend_on_name_only({inode.id.number, name.hash});
+  transaction_->depend_on_name_only(make_name_key(name));
 }
 
 Result<std::optional<EntryTarget>> Directory::find_entry(HashedName name, LockMode mode) const {

@@ -47,8 +47,23 @@ class Directory {
   Transaction& get_transaction() const { return *transaction_; }
   DirectoryContext& get_session() const { return transaction_->get_session<DirectoryContext>(); }
   HashedName make_hashed_name(std::string_view name) const {
-    return get_session().name_hashes.make_hashed_name(get_session().superblock, name,
-                                                      inode.get_name_hash_version());
+    return select_time_slice(get_session().name_hashes.make_hashed_name(
+        get_session().superblock, name, inode.get_name_hash_version()));
+  }
+  uint32_t get_slice_bit_count(HashedName name) const {
+    return name.seconds && inode.has_slice_schedule()
+               ? inode.slice_schedule.get_bit_count(*name.seconds)
+               : 0;
+  }
+  // Requires that the hash of `name` has no time slice.
+  HashedName select_time_slice(HashedName name) const {
+    name.hash = set_time_slice(name.hash, inode.get_name_hash_version(), name.seconds.value_or(0),
+                               get_slice_bit_count(name));
+    return name;
+  }
+  // An absent name keeps its key if the schedule changes.
+  NameKey make_name_key(HashedName name) const {
+    return {inode.id.number, name.hash % kMinSliceWidth};
   }
   ResourceId get_root_resource() const {
     return make_resource(ResourceClass::kRoot, inode.directory_root_address);

@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "fs/directory/directory_split.h"
 #include "fs/directory/directory_structure.h"
+#include "fs/directory/slice_review.h"
 
 namespace tandemfs {
 namespace {
@@ -270,13 +271,21 @@ bool shows_host_groups(const DirectoryView& root, HashedName name, EntryChangeKi
 
 // All nodes may have one host name, so a group gets the share of a directory's buckets that it has
 // of the node's names. If one node adds all its names, only the consumers wait, at any width.
-uint64_t choose_split_ways(const DirectoryContext& session, const DirectoryFields& bucket,
+// All writers use one time slice at a time, so each may get the buckets that would hold
+// min_slice_bytes if they were half full.
+uint64_t choose_split_ways(const Directory& directory, const DirectoryFields& bucket,
                            HashedName name, EntryChangeKind kind, uint64_t bucket_count) {
-  uint64_t max_count = get_max_bucket_count(session, kind);
+  const DirectoryContext& session = directory.get_session();
+  const uint32_t slice_bit_count = directory.get_slice_bit_count(name);
+  const uint64_t slice_bucket_count =
+      std::min(get_max_bucket_count(session, EntryChangeKind::kOther),
+               2 * session.node.options.min_slice_bytes / kBlockBytes);
+  uint64_t max_count =
+      std::max(get_max_bucket_count(session, kind), slice_bucket_count << slice_bit_count);
   if (name.has_host_group && bucket.role == DirectoryRole::kBucket) {
     const uint64_t host_count = session.name_hashes.estimate_host_count(session.superblock, name);
     max_count = std::max(bucket.has_several_inserters != 0 ? max_count / host_count : 0,
-                         kContentionSplitWays);
+                         kContentionSplitWays << slice_bit_count);
   }
   return std::min(max_count / bucket_count, kContentionSplitWays);
 }
@@ -310,7 +319,7 @@ bool schedule_contention_split(const Directory& directory, DirectoryView& bucket
     is_contended = is_contended || (has_waited && *directory_count >= kSplitContentionLevel);
   }
   if (is_contended) {
-    split.ways = choose_split_ways(session, bucket, name, kind, split.bucket_count);
+    split.ways = choose_split_ways(directory, bucket, name, kind, split.bucket_count);
   }
   // Hosts that share a bucket meet at every delivery, but make so many changes in each turn that it
   // does not look contended. A single wait therefore separates them.
@@ -324,6 +333,7 @@ bool schedule_contention_split(const Directory& directory, DirectoryView& bucket
   split.splits_siblings = !is_overwrite && !split.separates_group &&
                           (!name.has_host_group || bucket.has_several_inserters != 0);
   bucket.contention_count = 0;
+  sample_split_for_review(directory, name, SplitCause::kContention);
   if (is_root) {
     split_root_after_commit(directory, writer_count);
   } else {

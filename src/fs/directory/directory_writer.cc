@@ -5,6 +5,7 @@
 #include "fs/directory/directory_structure.h"
 #include "fs/directory/directory_times.h"
 #include "fs/directory/shared_period.h"
+#include "fs/directory/slice_review.h"
 
 namespace tandemfs {
 namespace {
@@ -39,6 +40,9 @@ Status set_directory_entry(const Directory& directory, HashedName name,
   DirectoryContext& session = directory.get_session();
   const uint64_t hash = name.hash;
   const InodeId id = directory.inode.id;
+  if (target) {
+    TRY(withdraw_conflicting_proposal(directory, name));
+  }
   DirectoryView bucket = TRY(directory.find_bucket(hash, LockMode::kExclusive));
   const EntryPosition position = TRY(bucket.find_position(name));
   CHECK(position.entry || target);
@@ -48,6 +52,7 @@ Status set_directory_entry(const Directory& directory, HashedName name,
     if (bucket.role == DirectoryRole::kRoot) {
       split_full_root_before_its_queue(directory);
     }
+    sample_split_for_review(directory, name, SplitCause::kCapacity);
     return transaction.restart_after(std::bind_front(split_full_bucket, std::ref(session), id, hash,
                                                      bucket.last_hash - bucket.first_hash,
                                                      name.text.size()));
@@ -88,7 +93,7 @@ Status set_directory_entry(const Directory& directory, HashedName name,
     remove_entry(image, bucket.items.size(), position);
   }
   transaction.write_image(bucket.resource, bucket.get_address(), std::move(image));
-  transaction.record_name_change({id.number, hash});
+  transaction.record_name_change(directory.make_name_key(name));
   // A watch can start between this run of the body and the commit.
   transaction.run_after_commit([&session, id, text = name.text, is_addition = target.has_value()] {
     session.name_event_publisher.record_change(id, text, is_addition);

@@ -50,13 +50,14 @@ HashedName NameHashCache::make_hashed_name(const Superblock& superblock, std::st
     cached.version = version;
     cached.hash = hash_name(superblock, name);
     cached.has_host_group = false;
+    cached.seconds = parse_name_seconds(name);
     if (const std::string_view text = find_group_host(name, version); !text.empty()) {
       const Host& host = record_host(superblock, text);
       cached.hash = combine_name_hashes(host.hash, cached.hash);
       cached.has_host_group = host.name_count >= kMinGroupNameCount;
     }
   }
-  return {name, cached.hash, cached.has_host_group};
+  return {name, cached.hash, cached.has_host_group, cached.seconds};
 }
 
 }  // namespace tandemfs

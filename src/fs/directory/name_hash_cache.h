@@ -12,7 +12,7 @@ namespace tandemfs {
 // the two names of a delivery six times.
 class NameHashCache {
  public:
-  // Requires that `name` is not empty.
+  // Requires that `name` is not empty. The hash has no time slice.
   HashedName make_hashed_name(const Superblock& superblock, std::string_view name,
                               NameHashVersion version);
 
@@ -26,6 +26,7 @@ class NameHashCache {
     NameHashVersion version = NameHashVersion::kPlain;
     uint64_t hash = 0;
     bool has_host_group = false;
+    std::optional<uint64_t> seconds;
   };
   struct Host {
     std::string text;

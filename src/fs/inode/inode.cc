@@ -47,12 +47,7 @@ void Inode::advance_change_time() {
 }
 
 void Inode::store_page(Transaction& transaction) const {
-  Bytes image = transaction.take_image_buffer();
-  append_struct(image, PageHeader{.type = kType});
-  append_struct<InodeFields>(image, *this);
-  append_extents(image, items, kCapacityBytes);
-  CHECK(sum_entry_bytes(items) <= kCapacityBytes);
-  transaction.write_image(get_resource(), get_address(), std::move(image));
+  transaction.write_image(get_resource(), get_address(), encode(transaction.take_image_buffer()));
 }
 
 void remove_link(Transaction& transaction, Inode& inode) {

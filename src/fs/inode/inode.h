@@ -15,6 +15,10 @@ struct Inode : InodePage {
   ResourceId get_resource() const { return get_inode_resource(id); }
 
   void set_flag(uint16_t flag, bool is_set) { flags = is_set ? flags | flag : flags & ~flag; }
+  void set_slice_schedule(const SliceSchedule& schedule) {
+    slice_schedule = schedule;
+    set_flag(kInodeFlagTimeSlices, !schedule.periods.empty());
+  }
 
   // Sets the ctime to the clock's time, but never lowers that of a directory.
   void advance_change_time();

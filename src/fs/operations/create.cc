@@ -180,7 +180,7 @@ Result<Attributes> create_inode(Transaction& transaction, const Credentials& cal
     return get_directory_attributes(Directory(transaction, inode));
   }
   transaction.get_session<OperationContext>().rename_predictor.record_creation(directory.inode.id,
-                                                                               hashed_name.hash);
+                                                                               hashed_name);
   return inode.get_attributes();
 }
 

@@ -12,7 +12,8 @@ constexpr size_t kMaxPredictionCount = 1024;
 // Covers the files that a node's threads have created and not yet renamed.
 constexpr uint32_t kMaxCredit = 64;
 
-Task<> fetch_bucket(DirectoryContext& session, InodeId id, uint64_t hash) {
+// `name` has no text, and the hash of the source directory.
+Task<> fetch_bucket(DirectoryContext& session, InodeId id, HashedName name) {
   // The rename reports any error itself.
   std::ignore = co_await run_transaction(session, [&](Transaction& transaction) -> Status {
     const Directory directory = TRY(Directory::open(transaction, id));
@@ -21,7 +22,7 @@ Task<> fetch_bucket(DirectoryContext& session, InodeId id, uint64_t hash) {
         (session.hints.is_shared(directory.inode.directory_root_address) ||
          session.locks->get_cached_mode(directory.get_root_resource()) == LockMode::kExclusive)) {
       fetch_count.add();
-      TRY(directory.find_bucket(hash, LockMode::kExclusive));
+      TRY(directory.find_bucket(directory.select_time_slice(name).hash, LockMode::kExclusive));
     }
     return {};
   });
@@ -41,11 +42,12 @@ void RenamePredictor::record_rename(InodeId source_directory, InodeId target_dir
   prediction = {target_directory, is_repeated ? std::min(prediction.credit + 2, kMaxCredit) : 0};
 }
 
-void RenamePredictor::record_creation(InodeId directory, uint64_t name_hash) {
+void RenamePredictor::record_creation(InodeId directory, HashedName name) {
   const auto found = predictions_.find(directory.number);
   if (found != predictions_.end() && found->second.credit > 0) {
     --found->second.credit;
-    session_.scope.spawn(fetch_bucket(session_, found->second.target_directory, name_hash));
+    name.text = {};
+    session_.scope.spawn(fetch_bucket(session_, found->second.target_directory, name));
   }
 }
 

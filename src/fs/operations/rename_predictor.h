@@ -7,6 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "format/directory_page.h"
 #include "fs/types.h"
 
 namespace tandemfs {
@@ -19,7 +20,7 @@ class RenamePredictor {
 
   // For a rename that has kept its name.
   void record_rename(InodeId source_directory, InodeId target_directory);
-  void record_creation(InodeId directory, uint64_t name_hash);
+  void record_creation(InodeId directory, HashedName name);
 
  private:
   struct Prediction {

@@ -61,11 +61,34 @@ Task<Status> DirectoryTrees::claim_trees(std::span<const DirectoryRecord> direct
     tree.is_broken |= std::ranges::any_of(list_owned_pages(tree), [this](const PageSummary& page) {
       return !page.is_stated_free && !space_.is_block_claimed(page.address);
     });
+    if (!tree.is_broken) {
+      tree.is_broken = CO_TRY(co_await has_other_schedule(tree));
+    }
     if (tree.is_broken) {
       CO_TRY(co_await collect_surviving_pages(tree));
     }
   }
   co_return Status();
+}
+
+// An earlier version of the inode has an earlier schedule. A directory gets its first one only when
+// it has several index pages.
+Task<Result<bool>> DirectoryTrees::has_other_schedule(const DirectoryTree& tree) {
+  if ((context_.superblock.required_features & kFeatureTimeSlices) == 0 ||
+      (tree.slice_schedule.periods.empty() && tree.index_addresses.size() <= 1)) {
+    co_return false;
+  }
+  for (const uint64_t address : tree.leaf_addresses) {
+    const auto page = CO_TRY(co_await context_.read_valid_page<DirectoryPage>(address));
+    for (const DirectoryEntry& entry :
+         decode_entries(page).value_or(std::vector<DirectoryEntry>())) {
+      if (entry.hash != hash_name(tree, entry.name) &&
+          is_possible_name_hash(context_.superblock, entry.name, entry.hash)) {
+        co_return true;
+      }
+    }
+  }
+  co_return false;
 }
 
 // A page is claimed at most once, so a cycle ends here.
@@ -177,16 +200,13 @@ Task<Status> DirectoryTrees::collect_surviving_pages(DirectoryTree& tree) {
 
 std::vector<DirectoryEntry> DirectoryTrees::decode_valid_entries(const DirectoryTree& tree,
                                                                  const DirectoryPage& page) const {
-  const NameHashVersion other_version = tree.name_hash_version == NameHashVersion::kPlain
-                                            ? NameHashVersion::kHostGroups
-                                            : NameHashVersion::kPlain;
   std::vector<DirectoryEntry> entries;
   for (DirectoryEntry entry : decode_entries(page).value_or(entries)) {
     const uint64_t stored_hash = std::exchange(entry.hash, hash_name(tree, entry.name));
     if (is_valid_name(entry.name) &&
         (stored_hash == entry.hash ||
          ((tree.is_broken || tree.is_rebuilt) &&
-          stored_hash == tandemfs::hash_name(context_.superblock, entry.name, other_version)))) {
+          is_possible_name_hash(context_.superblock, entry.name, stored_hash)))) {
       entries.push_back(entry);
     }
   }

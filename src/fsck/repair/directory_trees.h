@@ -43,10 +43,12 @@ class DirectoryTrees {
   std::deque<DirectoryTree>& get_trees() { return trees_; }
 
   uint64_t hash_name(const DirectoryTree& tree, std::string_view name) const {
-    return tandemfs::hash_name(context_.superblock, name, tree.name_hash_version);
+    return tandemfs::hash_name(context_.superblock, name, tree.name_hash_version,
+                               tree.slice_schedule);
   }
   // Returns the entries of `page` sorted by their hashes in `tree`. Those of a broken tree may have
-  // been stored with either version, because a recreated inode does not know the original.
+  // been stored with any version and schedule, because a recreated inode does not know the
+  // original.
   std::vector<DirectoryEntry> decode_valid_entries(const DirectoryTree& tree,
                                                    const DirectoryPage& page) const;
   // Returns the valid entries, sorted, with each name once.
@@ -71,6 +73,8 @@ class DirectoryTrees {
   Task<Status> walk_subtree(DirectoryTree& tree, PageReference reference);
   Task<Status> salvage_entries(DirectoryTree& tree, PageReference reference);
   std::vector<PageSummary> list_owned_pages(const DirectoryTree& tree) const;
+  // Whether an entry has the hash of another version or schedule than those of `tree`.
+  Task<Result<bool>> has_other_schedule(const DirectoryTree& tree);
   Task<Status> collect_surviving_pages(DirectoryTree& tree);
   Result<std::vector<DirectoryChild>> write_level(const DirectoryTree& tree, DirectoryRole role,
                                                   std::span<std::pair<uint64_t, Bytes>> contents);

@@ -127,7 +127,9 @@ Task<Status> InodeRepairer::add_inode(uint64_t address, InodePage inode, uint64_
                    .type = static_cast<uint8_t>(IFTODT(inode.mode))};
   if (S_ISDIR(inode.mode)) {
     directories_.push_back({address, inode.generation, inode.directory_root_address,
-                            inode.parent_address, inode.get_name_hash_version()});
+                            inode.parent_address, inode.get_name_hash_version(),
+                            inode.slice_schedule});
+    context_.superblock.required_features |= inode.has_slice_schedule() ? kFeatureTimeSlices : 0;
   }
   if (auto file =
           CO_TRY(co_await files_.claim_blocks(address, std::move(inode), version, needs_rewrite))) {

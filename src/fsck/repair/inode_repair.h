@@ -14,6 +14,7 @@ struct DirectoryRecord {
   uint64_t root_address = 0;
   uint64_t parent_address = 0;
   NameHashVersion name_hash_version = NameHashVersion::kHostGroups;
+  SliceSchedule slice_schedule;
 };
 
 class InodeRepairer {
