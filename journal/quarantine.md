@@ -50,7 +50,7 @@ After a loss of writes, replay needed the header for every page that was newer t
 On a 16 GiB volume 56 pages fitted, and every delivered message gave EIO.
 
 Most of those were buckets with a valid, older page at home. A free's tombstone is either in a journal or durably at home. So if the final image is no tombstone and the disk has an older page, that image has not been freed, and replay writes it and its data.
-Only invalid pages and tombstones still need the header.
+Only invalid pages and tombstones still need the header. Two such runs then quarantined about 100 pages in 32 KB, and 8 and 18% of the messages gave EIO. After the repair all were intact.
 
 ## Wrong guesses
 

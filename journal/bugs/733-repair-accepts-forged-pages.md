@@ -21,7 +21,7 @@ The kind is wider than the symptom: the same holds for directory pages and exten
 | Stop printing the volume id | The ids of existing volumes have been printed |
 | Store such a block at another address | Each block can be a page for eight addresses, so the search has no small bound |
 
-**Tests.** `ForgedPageTest`. It replaces the expected failure, whose write is now refused, and so stores the forged page directly.
+**Tests.** `ForgedPageTest`. It replaces the expected failure, whose write is now refused, and so stores the forged page directly. Four of its ten cases fail without the first change, and the other six without the second.
 
 **Cost.** Eight comparisons for each written block. A copy of the volume's own image, written into the volume, can get EPERM if one of its pages lands at its own address.
 

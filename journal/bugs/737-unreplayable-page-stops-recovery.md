@@ -18,6 +18,7 @@ A node whose only region's emptiest chunk had a corrupt header could allocate no
 **Tests.** Both cases of `BlockedRecoveryTest` were expected failures, and pass. `DamagedReplayTest` has four kinds of damage, each after a node's crash and after a power loss:
 the volume stays in use through two more crashes, and the repair gives the exact tree, also with a crash at each write of the replay and of the repair. `QuarantineTest` has an older image in another journal, concurrent replays, growth, and a full quarantine.
 `FaultReportTest.QuarantineIsReportedByEveryToolUntilTheRepair` has the real programs.
+Tests failed with each of these parts disabled: the invalidation, the rule for later replays, the return of reservations, the names of other pages, their restoration, and the entry that a repair writes.
 
 Four tests of the journal and one of the repair expected the replay to fail. They now expect the quarantine's content, or the page at home.
 

@@ -164,7 +164,10 @@ TEST_P(ForgedPageTest, FileDataBehindALostHeaderIsNotTakenForAnInode) {
 }
 
 TEST_P(ForgedPageTest, FileDataBehindALostHeaderRaisesNoVersion) {
-  expect_repair_ignores(forge_inode(block, UINT64_MAX - (uint64_t{1} << 32) - 1));
+  constexpr uint64_t kForgedVersion = uint64_t{1} << 63;
+  expect_repair_ignores(forge_inode(block, kForgedVersion));
+  const Bytes region = disk.read_immediately(superblock.get_region_address(0), kSectorBytes);
+  EXPECT_LT(get_page_header(region).version, kForgedVersion);
 }
 
 TEST_P(ForgedPageTest, FileDataBehindALostHeaderAddsNoName) {
