@@ -83,8 +83,9 @@ class LargeDirectoryStallTest : public SimulatedStallTest {
     cluster.get_disk().set_latency({.minimum = 500us, .maximum = 1ms});
   }
 
-  // Nodes 0 and 1 create `name_count` names each, and node 0 crashes. After its recovery, the link
-  // of node 2, which calls stat, has 4 Mbit/s. A scan thus takes as long as a far larger one.
+  // Nodes 0 and 1 create `name_count` names each, and node 0 crashes. After its recovery, the links
+  // of node 2, which calls stat, and of node 1, which scans if it has started the shared period,
+  // have 2 Mbit/s. A scan thus takes as long as a far larger one.
   Duration measure_stat_after_crash(size_t name_count) {
     change_names(/*node_count=*/2, Change::kCreate, name_count);
     expect_faults();
@@ -92,8 +93,11 @@ class LargeDirectoryStallTest : public SimulatedStallTest {
     const PendingCall stat = start_call(2, get_node(2).get_attributes(directory));
     const uint64_t replay_count = get_counter("replay.journals");
     EXPECT_TRUE(simulator.run_until([&] { return get_counter("replay.journals") > replay_count; }));
-    simulator.get_network().set_byte_time("node2", 2us);
+    simulator.get_network().set_byte_time("node1", 4us);
+    simulator.get_network().set_byte_time("node2", 4us);
     EXPECT_TRUE(wait_for_call(stat));
+               get_counter("fs.shared_period_scans"), get_counter("fs.shared_periods_started"),
+               get_counter("fs.shared_periods_ended"));
     return stat->duration;
   }
 
