@@ -47,4 +47,6 @@ An operator can move a file away, copy it off a bad sector, or see that it is ab
 
 An independent tester found those five bugs within 35 minutes. The tests with seeded delays and power losses had passed before, and found none: all five lie outside the path of a commit.
 
+**Open lead, from reading.** On a device with 4 KiB sectors, the stamp shares a sector with the claim token. The loser of two simultaneous starts could write an older stamp back. The next checkpoint corrects it, and a crash before that would leave a log that is refused.
+
 Image files keep `IMAGE.log`. Its sync does not wait for the image's allocations and checkpoints, as a sync of one file would. That was not measured again.

@@ -116,7 +116,8 @@ std::optional<LogArea> decode_log_area(ByteSpan sector, uint64_t device_bytes) {
   const Superblock superblock = *ByteReader(sector).read_struct<Superblock>();
   if (superblock.magic != kSuperblockMagic ||
       superblock.checksum != compute_superblock_checksum(sector) ||
-      !validate_geometry(superblock) || (superblock.has_log_area() && superblock.get_volume_bytes() > device_bytes)) {
+      !validate_geometry(superblock) ||
+      (superblock.has_log_area() && superblock.get_volume_bytes() > device_bytes)) {
     return std::nullopt;
   }
   return superblock.get_log_area();

@@ -101,7 +101,8 @@ struct Checkpointer::Sweep {
   std::vector<uint64_t> failed_offsets;
 };
 
-Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer, bool has_shared_log)
+Checkpointer::Checkpointer(BlockCache& cache, LogWriter& log, GroupCommitter& committer,
+                           bool has_shared_log)
     : cache_(cache),
       log_(log),
       committer_(committer),

@@ -21,7 +21,8 @@ constexpr uint64_t kEagerCommitBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxUnbackedRangeBytes = 128 * kKibibyte;
 
 Result<std::unique_ptr<LogWriter>> open_log(File& log, File& image, BlockCache& cache,
-                                            bool pads_first_lap, const std::function<void()>& on_replay_progress) {
+                                            bool pads_first_lap,
+                                            const std::function<void()>& on_replay_progress) {
   std::optional<LogReader> reader = TRY(LogReader::open(log, image));
   if (!reader) {
     return LogWriter::create(log, image, pads_first_lap);
@@ -37,7 +38,8 @@ Result<std::unique_ptr<LogWriter>> open_log(File& log, File& image, BlockCache& 
 
 }  // namespace
 
-Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log, const ImageStoreOptions& options) {
+Result<std::unique_ptr<ImageStore>> ImageStore::create(File& image, File* log,
+                                                       const ImageStoreOptions& options) {
   TRY(image.sync());  // Nothing that this process serves may be undone by a power loss.
   std::unique_ptr<BlockCache> cache = TRY(BlockCache::create(image, options.cache_bytes));
   std::unique_ptr<LogWriter> writer;

@@ -25,9 +25,10 @@ class SidecarLocation final : public LogLocation {
         "{} is incomplete without its intent log {}; {}restore that file, or run fsck --repair "
         "--salvage-log to give up its writes",
         get_image().get_path().string(), path_.string(),
-        is_area_known_ ? ""
-                       : "the superblock, which locates the log of a raw device, is invalid or exceeds it, so "
-                         "first run fsck --repair. If that fails, ");
+        is_area_known_
+            ? ""
+            : "the superblock, which locates the log of a raw device, is invalid or exceeds it, so "
+              "first run fsck --repair. If that fails, ");
   }
 
   Result<std::unique_ptr<File>> open_log(FileAccess access) override {

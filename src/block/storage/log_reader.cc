@@ -34,10 +34,8 @@ class GroupReader {
   // Returns no bytes unless a valid or correctable group starts at `position`. The next call
   // invalidates them.
   Result<ByteSpan> read_group(uint64_t position) {
-    const auto& reconstructed_groups = log_.get_reconstructed_groups();
-    if (const auto entry = reconstructed_groups.find(position);
-        entry != reconstructed_groups.end()) {
-      return remove_padding(log_.get_header(), position, entry->second);
+    if (const Bytes* const group = log_.find_last_group(position)) {
+      return remove_padding(log_.get_header(), position, *group);
     }
     chunks_.erase(chunks_.begin(), chunks_.lower_bound(round_down(position, kChunkBytes)));
     const auto header = *ByteReader(TRY(read_chunk_from(position))).read_struct<LogGroupHeader>();
@@ -280,6 +278,7 @@ Status LogReader::reconstruct_group(const ParityDescriptor& descriptor, uint64_t
   Bytes stored_group(descriptor.group_bytes);
   TRY(read_ring(descriptor.position, stored_group));
   if (!remove_padding(header_, descriptor.position, stored_group).empty()) {
+    intact_last_groups_[descriptor.position] = std::move(stored_group);
     return {};
   }
   Bytes parity(get_lane_parity_bytes(descriptor.group_bytes));
@@ -293,6 +292,15 @@ Status LogReader::reconstruct_group(const ParityDescriptor& descriptor, uint64_t
     }
   }
   return {};
+}
+
+const Bytes* LogReader::find_last_group(uint64_t position) const {
+  for (const auto* const groups : {&reconstructed_groups_, &intact_last_groups_}) {
+    if (const auto entry = groups->find(position); entry != groups->end()) {
+      return &entry->second;
+    }
+  }
+  return nullptr;
 }
 
 Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image) {
@@ -344,8 +352,10 @@ Result<std::optional<LogReader>> LogReader::open_damaged(File& log, File& image)
 
 Result<std::map<uint64_t, uint64_t>> LogReader::find_valid_groups() const {
   std::set<uint64_t> positions;
-  for (const auto& [position, group] : reconstructed_groups_) {
-    positions.insert(position);
+  for (const auto* const groups : {&reconstructed_groups_, &intact_last_groups_}) {
+    for (const auto& [position, group] : *groups) {
+      positions.insert(position);
+    }
   }
   const AlignedBuffer buffer(kMaxLogGroupBytes);
   for (uint64_t start = 0; start < layout_.get_ring_bytes(); start += kMaxLogGroupBytes) {
@@ -398,9 +408,9 @@ Status LogReader::read_log(uint64_t offset, std::span<uint8_t> output) const {
   range.begin = std::min(range.begin, offset);
   range.end = std::max(range.end, offset + kBlockBytes);
   if (range.end - range.begin > layout_.get_gap_bytes()) {
-    return make_error(EIO, fmt::format("the intent log is unreadable at its offsets {} and {}: {}",
-                                       range.begin, range.end - kBlockBytes,
-                                       status.error().to_string()));
+    return make_error(
+        EIO, fmt::format("the intent log is unreadable at its offsets {} and {}: {}", range.begin,
+                         range.end - kBlockBytes, status.error().to_string()));
   }
   spdlog::warn("the intent log is unreadable at its offset {}: {}", offset,
                status.error().to_string());

@@ -50,6 +50,8 @@ class LogReader {
   const std::map<uint64_t, Bytes>& get_reconstructed_groups() const {
     return reconstructed_groups_;
   }
+  // Returns null unless a parity slot describes the group, and it was valid or could be corrected.
+  const Bytes* find_last_group(uint64_t position) const;
   Status read_ring(uint64_t position, std::span<uint8_t> output) const;
 
  private:
@@ -85,6 +87,8 @@ class LogReader {
   std::optional<ImageStamp> restored_stamp_;
   uint64_t latest_slot_position_ = 0;
   std::map<uint64_t, Bytes> reconstructed_groups_;
+  // The other groups of the slots. A second read could fail, and would show them as torn.
+  std::map<uint64_t, Bytes> intact_last_groups_;
   std::vector<uint64_t> salvaged_positions_;  // Ascending. Empty except after open_damaged.
   bool has_lost_groups_ = false;
   std::function<void()> on_progress_ = [] {};

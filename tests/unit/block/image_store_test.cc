@@ -372,6 +372,17 @@ TEST_F(ImageStoreTest, DetachedLogUndoesNoLaterWrite) {
   EXPECT_EQ(recover_without_unsynced_writes()[kDataOffset], 2);
 }
 
+TEST_F(ImageStoreTest, LastGroupSurvivesABlockThatBecomesUnreadableDuringTheReplay) {
+  open_store();
+  ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, 1)));
+  ASSERT_TRUE(commit());
+  store.reset();
+  const uint64_t group_offset = get_ring_offset(0);
+  const LogReader reader = require_value(LogReader::open(log, image)).value();
+  log.set_unreadable_offsets({group_offset});
+  EXPECT_EQ(reader.visit_records([](uint64_t, ByteSpan) { return Status(); }), 2 * kBlockBytes);
+}
+
 TEST_F(ImageStoreTest, LogAreaCannotBeWrittenAndReadsAsZeros) {
   constexpr LogArea kArea{kMebibyte, 2 * kBlockBytes, 5 * kBlockBytes, 3};
   store = require_value(ImageStore::create(image, nullptr, {.log_area = kArea}));

@@ -44,7 +44,9 @@ class LossyFile final : public File {
   // Each write that includes `offset` fails with EIO.
   void set_unwritable_offset(uint64_t offset) { unwritable_offset_ = offset; }
   // Each read that includes one of `offsets` fails with EIO. Not thread-safe.
-  void set_unreadable_offsets(std::vector<uint64_t> offsets) { unreadable_offsets_ = std::move(offsets); }
+  void set_unreadable_offsets(std::vector<uint64_t> offsets) {
+    unreadable_offsets_ = std::move(offsets);
+  }
   // A durable write by another host. Lock the disk's mutex first.
   void overwrite(uint64_t offset, ByteSpan data) {
     std::ranges::copy(data, &visible_[offset]);
