@@ -96,8 +96,6 @@ class LargeDirectoryStallTest : public SimulatedStallTest {
     simulator.get_network().set_byte_time("node1", 4us);
     simulator.get_network().set_byte_time("node2", 4us);
     EXPECT_TRUE(wait_for_call(stat));
-               get_counter("fs.shared_period_scans"), get_counter("fs.shared_periods_started"),
-               get_counter("fs.shared_periods_ended"));
     return stat->duration;
   }
 
