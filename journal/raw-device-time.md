@@ -87,3 +87,56 @@ An image on that device made 22,775 and 23,254 with `stoppable`.
 The interval only merges the writes of pages, and it delays each replay and each large write by as much. That design would also have to give up the prompt commit of plain writes.
 
 **Rarer checkpoints add nothing to the log.** Records are then released later, so the block server writes them in place, which is 45% more bytes.
+
+## The owner record's reads
+
+With the log, a delivery still took 29.5 ms, and 18.4 of them were pings, twice as much as on an image. A third of the CPU time was idle. The same device made 27,530 a second with `continuous`.
+
+A delivery waits for about ten pings in a row. Each of the 8 loops sent its own reads of the owner record to a worker, one at a time. A read took 0.18 ms at the device, but a loop started only one in 0.54 ms,
+because the worker and then the loop each waited for a CPU. A ping waits for the read in progress and for the next.
+
+Now one thread reads for all loops, back to back, with the short time slice of a commit. A reply still needs a read that started after its request was executed.
+`STORAGE=device PREFILL=200000 bench/targets peak`, alternately on one machine:
+
+| | 52b60e0c | 4fa4a4e5, one reader |
+| --- | --- | --- |
+| Deliveries/s | 12,445; 13,357; 14,291 | **14,612; 14,169; 16,268** |
+| p99, ms | 61; 60; 53 | 55; 55; 47 |
+| Reads for a delivery | 1.00 | 0.22 |
+| The block server's CPU time, µs | 305 | 239 |
+
+That is 6 to 17% for each pair. In one run each, that machine made 19,235 with an image on the same device, and 27,378 on the device with `continuous`.
+
+Not built: a read on the loop itself, which would stop its connections for as long as an array takes; and a commit of the log as the proof, which starts only three times in a flush latency and is absent when nobody writes.
+
+## After
+
+The first table's job on the raw device, one run each, on three machines. The last was slower: the generator, whose code is the same, needed 0.27 ms instead of 0.22.
+
+| | 502501e2 | The log: 4613d7b8, with [AIO](bugs/643-queue-depth-one-on-multipath.md) | 4fa4a4e5 |
+| --- | --- | --- | --- |
+| Deliveries/s | 7,391 | 15,059 | 13,392 |
+| The job, s, against 6.0 | 34.71 | **17.03** | **19.15** |
+| Half; 90%; all of the nodes had finished, s | 33.86; 34.11; 34.71 | 15.05; 15.39; 17.03 | 18.62; 18.99; 19.15 |
+| p50 and p99, ms | 66.6; 103.4 | 28.7; 52.7 | 35.3; 60.4 |
+| **Mean latency, ms** | **67.27** | **29.51** | **35.98** |
+| Computing: generator; node | 0.27; 1.02 | 0.22; 0.73 | 0.27; 0.92 |
+| The generator waits for a CPU, and a request for its node | 1.71 | 2.16 | 2.46 |
+| Cluster locks | 2.75 | 2.08 | 2.15 |
+| Three journal writes: in the block server; in sockets and run queues; before their start | 34.46; 1.23; 3.10 | 3.95; 1.75; 0.05 | 3.81; 1.60; 2.46 |
+| Pings | 22.57 | **18.44** | **22.15** |
+| One commit to the disk, ms | 5.71 | 0.36 | 0.42 |
+| The disk, for a delivery: writes; kB; reads | 4.79; 29.8; 1.43 | 0.69; 29.6; 0.99 | 1.13; 37.7; 0.24 |
+| CPUs idle, % | 54 | 34 | 30 |
+
+The last nodes again share a CPU with two others, and waited 23.6 ms for pings against 19.1. The middle column's tail of 1.6 s appeared once, and its cause was not found.
+
+## What stands in the way
+
+**The raw device makes three quarters of an image's rate with `stoppable`, and the job takes three times its limit.** The disk is no longer the reason: a durable write takes 1.3 ms in the block server, of which 1 ms is the flush.
+
+- **Pings are 60% of a delivery.** They are serial, and on a shared device each includes a read. A stopped machine's clock proves nothing, so that read cannot become a lease.
+  Without pings, the same device makes 27,400 a second. An array whose reads take longer than this disk's 0.2 ms will lose more.
+- **The last column's records start later,** by 2.4 ms in all, and there are 1.7 for a delivery instead of 2.1. Between the two commits, nodes began to batch confirmations with records when the array seems saturated.
+  A ping with a read takes almost as long as a record, which may be mistaken for that. No run has isolated this.
+- **The last column writes 8 kB more** for a delivery. That was not examined.
