@@ -37,7 +37,7 @@ An image on that device made 22,775 and 23,254 with `stoppable`.
 | Resource | How it is counted | Deliveries/s | The job, s |
 | --- | --- | --- | --- |
 | Random writes, without a log | 4.8 for a delivery, at 45,000 a second | 9,400 | 27 |
-| The disk, with a log | 0.4 scattered writes at that rate, and 29 kB at 2 GB/s | 43,000 | 6.0 |
+| The disk, with a log | An estimated 0.4 scattered writes at that rate, and 29 kB at 2 GB/s | 43,000 | 6.0 |
 | CPU time without a filesystem | [The skeleton](where-the-time-goes.md#the-limit), which has no pings | 60,000 | 4.3 |
 | The nodes' CPU time as built | 24 CPUs at 930 µs for a node and its generator. Separate machines lack this limit | 25,800 | 9.9 |
 
