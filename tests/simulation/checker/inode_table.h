@@ -8,9 +8,9 @@ namespace tandemfs {
 
 // The inode number of each file, as the results in a history reveal it. Renames and listings
 // return numbers and not tags.
-class InodeTable {
+class InodeNumberTable {
  public:
-  explicit InodeTable(const History& history) {
+  explicit InodeNumberTable(const History& history) {
     for (const Operation& operation : history.get_operations()) {
       if (operation.attributes.id.number != 0) {
         numbers_.try_emplace(operation.attributes.gid, operation.attributes.id.number);

@@ -301,7 +301,7 @@ Status search_for_order(const std::function<Search()>& make_search) {
 }  // namespace
 
 Status check_linearizability(const History& history, const FaultLog& faults) {
-  const InodeTable inodes(history);
+  const InodeNumberTable inodes(history);
   const HistoryPartition partition(history, faults);
   for (const size_t part : partition.get_parts()) {
     const std::vector<Operation> operations = partition.collect_operations(part);

@@ -5,7 +5,7 @@
 namespace tandemfs {
 
 ListingModel::ListingModel(const Operation& listing, const ModelStore& store,
-                           const InodeTable& inodes)
+                           const InodeNumberTable& inodes)
     : listing_(&listing),
       inodes_(&inodes),
       unexpected_(listing.listed_names.begin(), listing.listed_names.end()) {

@@ -26,7 +26,7 @@ struct EntryChange {
 //   its two names must be returned.
 class ListingModel {
  public:
-  ListingModel(const Operation& listing, const ModelStore& store, const InodeTable& inodes);
+  ListingModel(const Operation& listing, const ModelStore& store, const InodeNumberTable& inodes);
 
   // `changes` are those of one atomic step.
   void apply_changes(const std::vector<EntryChange>& changes);
@@ -43,7 +43,7 @@ class ListingModel {
   void reduce_surplus(uint64_t inode_number, int64_t change);
 
   const Operation* listing_;
-  const InodeTable* inodes_;
+  const InodeNumberTable* inodes_;
   std::multiset<ListedName> unexpected_;
   std::set<NameIndex> missing_;
   std::map<uint64_t, int64_t> surplus_by_inode_;

@@ -386,7 +386,7 @@ class OperationCheck {
   bool has_seen_coalesced_file_ = false;
 };
 
-ReferenceModel::ReferenceModel(const FaultLog& faults, const InodeTable& inodes)
+ReferenceModel::ReferenceModel(const FaultLog& faults, const InodeNumberTable& inodes)
     : faults_(faults), inodes_(inodes) {
   store_.set({Field::kIsCreated, kRootTag}, 1);
   store_.set({Field::kLinkCount, kRootTag}, 1);

@@ -11,7 +11,7 @@ namespace tandemfs {
 
 class ReferenceModel {
  public:
-  ReferenceModel(const FaultLog& faults, const InodeTable& inodes);
+  ReferenceModel(const FaultLog& faults, const InodeNumberTable& inodes);
 
   // Creates a child of the root in the initial state.
   void add_initial_directory(NameIndex name, FileTag directory);
@@ -22,13 +22,13 @@ class ReferenceModel {
   bool apply(const Operation& operation);
 
   ModelStore& get_store() { return store_; }
-  const InodeTable& get_inodes() const { return inodes_; }
+  const InodeNumberTable& get_inodes() const { return inodes_; }
 
  private:
   friend class OperationCheck;
 
   const FaultLog& faults_;
-  const InodeTable& inodes_;
+  const InodeNumberTable& inodes_;
   ModelStore store_;
   ContentTable contents_;
 };
