@@ -13,6 +13,9 @@ The kind is wider than the symptom: the same holds for directory pages and exten
 - No block of a file is ever a valid page at its own address. A write, truncation or hole that would make it one fails with EPERM. That removes the kind for replay and repair alike, also after the file's removal.
 - For data that an earlier release has written, a repair takes a block for data if a file's checksum matches it. It learns that from the claims, and then starts again, as it does for shared blocks.
 
+**The first fix missed extended attributes.** An independent tester found by reading that a value can hold a valid inode in a later sector of its page, and that the repair preferred the higher version.
+Such a value now gets EPERM too. A repair looks for no inode inside a valid page, because the write of a real one would have invalidated that page. That also covers the checksums in an extent node, which a user could choose.
+
 **Rejected.**
 
 | Option | Reason |
@@ -21,7 +24,7 @@ The kind is wider than the symptom: the same holds for directory pages and exten
 | Stop printing the volume id | The ids of existing volumes have been printed |
 | Store such a block at another address | Each block can be a page for eight addresses, so the search has no small bound |
 
-**Tests.** `ForgedPageTest`. It replaces the expected failure, whose write is now refused, and so stores the forged page directly. Four of its ten cases fail without the first change, and the other six without the second.
+**Tests.** `ForgedPageTest`. It replaces the expected failure, whose write is now refused, and so stores the forged page directly. Of its cases for file data, four fail without the first change and six without the second.
 
 **Cost.** Eight comparisons for each written block. A copy of the volume's own image, written into the volume, can get EPERM if one of its pages lands at its own address.
 

@@ -1,18 +1,16 @@
 #include "fs/data/file_data.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
 #include "format/data_checksum.h"
-#include "format/page_address.h"
 #include "fs/allocation/backing_space.h"
 #include "fs/allocation/features.h"
 #include "fs/coherence/data_change.h"
 #include "fs/inode/extent_tree.h"
 #include "fs/inode/inode_loader.h"
+#include "fs/inode/page_content.h"
 
 namespace tandemfs {
 namespace {
@@ -84,19 +82,6 @@ uint64_t count_written_blocks(const ExtentList& extents) {
     block_count += extent.is_unwritten() ? 0 : extent.block_count;
   }
   return block_count;
-}
-
-// Replay and repair tell pages from file data by their content wherever no chunk header does, also
-// after the file's removal. So no block of a file is ever a valid page at its own address.
-Status reject_page_content(Transaction& transaction, const Inode& inode, uint64_t address,
-                           ByteSpan block) {
-  if (contains_valid_page(transaction.get_session().superblock, address, block)) {
-    spdlog::warn(
-        "a change of inode {} is refused: its data at {:#x} would be a valid metadata page",
-        inode.id.number, address);
-    return make_error(EPERM);
-  }
-  return {};
 }
 
 void journal_block(Transaction& transaction, Inode& inode, uint64_t address, SharedBytes block,

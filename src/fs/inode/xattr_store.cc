@@ -1,6 +1,7 @@
 #include "fs/inode/xattr_store.h"
 
 #include "fs/allocation/features.h"
+#include "fs/inode/page_content.h"
 
 namespace tandemfs {
 namespace {
@@ -69,7 +70,9 @@ Status store_xattrs(Transaction& transaction, Inode& inode, const Xattrs& xattrs
     const ByteSpan rest = ByteSpan(content).subspan(index * XattrPage::kCapacity);
     const ByteSpan part = rest.first(std::min(rest.size(), XattrPage::kCapacity));
     const XattrPage page{{inode.get_address(), addresses[index + 1]}, {part.begin(), part.end()}};
-    transaction.write_image(inode.get_resource(), addresses[index], page.encode());
+    Bytes image = page.encode();
+    TRY(reject_page_content(transaction, inode, addresses[index], pad_image(image)));
+    transaction.write_image(inode.get_resource(), addresses[index], std::move(image));
   }
   inode.xattr_address = addresses.front();
   inode.set_flag(kInodeFlagHasAcl, has_acl(xattrs));

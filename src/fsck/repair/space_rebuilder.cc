@@ -116,20 +116,19 @@ Task<Status> SpaceRebuilder::detect_block_kinds(uint64_t chunk) {
       set_block_kind(block, ChunkKind::kData);
       continue;
     }
-    std::pair newest(uint64_t{0}, ChunkKind::kFree);
-    for (const ChunkKind kind : {ChunkKind::kInodes, ChunkKind::kPages}) {
-      const uint64_t unit_bytes = get_unit_bytes(kind);
-      for (uint64_t address = block; address < block + kBlockBytes; address += unit_bytes) {
-        const auto image = context_.extract_valid_image(
-            ByteSpan(bytes).subspan(address - start, unit_bytes), address);
-        if (image && may_be_live(get_page_header(*image))) {
-          newest = std::max(newest, {get_page_header(*image).version, kind});
-        }
-      }
+    // The write of an inode invalidates a page, so any inode within a valid one is a user's bytes.
+    const ByteSpan content = ByteSpan(bytes).subspan(block - start, kBlockBytes);
+    const ChunkKind kind = extract_image(content, block, superblock.volume_id) ? ChunkKind::kPages
+                                                                               : ChunkKind::kInodes;
+    bool has_live_page = false;
+    for (uint64_t address = block; address < block + kBlockBytes; address += get_unit_bytes(kind)) {
+      const auto image = context_.extract_valid_image(
+          content.subspan(address - block, get_unit_bytes(kind)), address);
+      has_live_page |= image && may_be_live(get_page_header(*image));
     }
     const bool holds_root = block == round_down(superblock.root_inode_address, kBlockBytes);
-    if (holds_root || newest.second != ChunkKind::kFree) {
-      set_block_kind(block, holds_root ? ChunkKind::kInodes : newest.second);
+    if (holds_root || has_live_page) {
+      set_block_kind(block, holds_root ? ChunkKind::kInodes : kind);
       live_blocks.insert({block, 1, ChunkKind::kData});
     }
   }

@@ -5,7 +5,7 @@
 //
 // A chunk's header is *trusted* if its summary confirms it and the check has found the chunk
 // consistent. The summary alone also confirms an earlier version, which lacks later conversions. In
-// any other chunk, a block has the kind of the newest live page in it, or else that of its first
+// any other chunk, a block has the kind of a live page in it, or else that of its first
 // claim. It is data if a file's checksum says so, because earlier releases let data imitate a page.
 
 #include "format/chunk_map.h"

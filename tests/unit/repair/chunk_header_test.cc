@@ -179,6 +179,33 @@ TEST_P(ForgedPageTest, FileDataBehindALostHeaderAddsNoName) {
   expect_repair_ignores(forge_page(page.encode(), block, uint64_t{1} << 62));
 }
 
+TEST_P(ForgedPageTest, AttributeValueIsNeverTakenForAnInode) {
+  constexpr uint64_t kValueOffset = sizeof(PageHeader) + sizeof(XattrPageFields) + 4 + 6;
+  const auto set_value = [this](const std::string& value) {
+    return run(0, get_node(0).set_xattr(caller, lookup(0, root, "small-0").value().id, "user.a",
+                                        value, 0));
+  };
+  std::string value(kSectorBytes - kValueOffset, 'v');
+  mount_all_nodes();
+  ASSERT_TRUE(set_value(value));
+  stop_cleanly();
+  const uint64_t address = edit_page<InodePage>(get_address("/small-0")).xattr_address;
+  value += forge_inode(address + kSectorBytes, uint64_t{1} << 62);
+  mount_all_nodes();
+  EXPECT_EQ(get_error(set_value(value)), EPERM);
+  stop_cleanly();
+
+  // As earlier releases stored it.
+  edit_page<XattrPage>(address,
+                       [&](XattrPage& page) { page.items = encode_xattrs({{"user.a", value}}); });
+  ASSERT_TRUE(extract_image(disk.read_immediately(address + kSectorBytes, kSectorBytes),
+                            address + kSectorBytes, superblock.volume_id));
+  tree.at("/small-0").xattrs["user.a"] = value;
+  zero_page(
+      {superblock.get_chunk_address(superblock.get_chunk_index(address)), PageType::kChunkHeader});
+  EXPECT_EQ(repair_and_read_tree(), tree) << changes;
+}
+
 TEST_P(ForgedPageTest, NoChangeOfAFileStoresAValidPage) {
   mount_all_nodes();
   const InodeId file = lookup(0, root, "small-0").value().id;
