@@ -15,6 +15,9 @@ A node whose only region's emptiest chunk had a corrupt header could allocate no
 
 **Fix.** Replay [quarantines](../quarantine.md) such pages, and a repair takes the quarantine as one more journal. A refill passes over a chunk with a corrupt header, and each node returns its reservation when the quarantine grows.
 
+The first fix still gave EIO if the corrupt chunk was the only one with an eighth free: the search chose its region twice, and never a fragmented one. An independent tester found that by reading.
+The search now omits the regions that have failed (`CorruptionTest.AllocationUsesFragmentsIfTheOnlyEmptyChunkIsCorrupt`).
+
 **Tests.** Both cases of `BlockedRecoveryTest` were expected failures, and pass. `DamagedReplayTest` has four kinds of damage, each after a node's crash and after a power loss:
 the volume stays in use through two more crashes, and the repair gives the exact tree, also with a crash at each write of the replay and of the repair. `QuarantineTest` has an older image in another journal, concurrent replays, growth, and a full quarantine.
 `FaultReportTest.QuarantineIsReportedByEveryToolUntilTheRepair` has the real programs.

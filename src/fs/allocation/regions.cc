@@ -127,15 +127,17 @@ Task<> return_region_runs(AllocationContext& session, SlotAllocator& slot_alloca
 
 }  // namespace
 
-Task<Result<std::optional<RegionCandidate>>> find_region(AllocationContext& session,
-                                                         uint64_t first_region, ChunkKind kind,
-                                                         ChunkChoice expected_choice,
-                                                         size_t skip_count) {
+Task<Result<std::optional<RegionCandidate>>> find_region(
+    AllocationContext& session, uint64_t first_region, ChunkKind kind, ChunkChoice expected_choice,
+    size_t skip_count, const std::set<uint64_t>& excluded_regions) {
   std::vector<RegionCandidate> contiguous;
   std::vector<RegionCandidate> fragmented;
   uint64_t visited_count = 0;
   uint64_t visit_limit = UINT64_MAX;
   const auto visit = [&](uint64_t region, const DecodedRegion& decoded) {
+    if (excluded_regions.contains(region)) {
+      return true;
+    }
     const RegionPage& page = decoded.page;
     if (choose_chunk(session.superblock, page, kind, ChunkChoice::kContiguous)) {
       contiguous.push_back({region, ChunkChoice::kContiguous});

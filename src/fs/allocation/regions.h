@@ -4,6 +4,8 @@
 // lock is returned after each transaction, which writes the pages home, so the region table on
 // the disk is a prompt, lock-free hint of where space is.
 
+#include <set>
+
 #include "fs/allocation/context.h"
 
 namespace tandemfs {
@@ -23,10 +25,9 @@ struct RegionCandidate {
 // `expected_choice` is kAny, a fragmented region ends the search after one read of the table.
 // It passes over `skip_count` suitable regions, modulo their number, so that the nodes do not all
 // queue for the lock of the first one. See journal/scale.md.
-Task<Result<std::optional<RegionCandidate>>> find_region(AllocationContext& session,
-                                                         uint64_t first_region, ChunkKind kind,
-                                                         ChunkChoice expected_choice,
-                                                         size_t skip_count);
+Task<Result<std::optional<RegionCandidate>>> find_region(
+    AllocationContext& session, uint64_t first_region, ChunkKind kind, ChunkChoice expected_choice,
+    size_t skip_count, const std::set<uint64_t>& excluded_regions);
 
 // Moves up to `unit_count` units of a few chunks into the session's reservation. Returns false if
 // the region has no suitable chunk.

@@ -234,6 +234,7 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
   }
   KindState& state = kinds_[kind];
   std::set<uint64_t> failed_regions;
+  Error last_error;
   while (slot_allocator_.get_available_unit_count(kind) < unit_count &&
          slot_allocator_.get_run_capacity(kind) > 0) {
     const uint64_t unreserved_count =
@@ -268,20 +269,22 @@ Task<Result<bool>> SpaceManager::fill_reservation(ChunkKind kind, uint64_t unit_
       monitor_.record_taken_bytes(missing_count * get_unit_bytes(kind));
       continue;
     }
-    // ENOSPC is that of the filesystem under the image, which no other region avoids.
-    if (!has_reserved && (has_reserved.error().code == ENOSPC ||
-                          !failed_regions.insert(state.candidate.region).second)) {
-      co_return tl::unexpected(has_reserved.error());
+    if (!has_reserved) {
+      last_error = has_reserved.error();
+      // ENOSPC is that of the filesystem under the image, which no other region avoids.
+      if (last_error.code == ENOSPC) {
+        co_return tl::unexpected(last_error);
+      }
+      failed_regions.insert(state.candidate.region);
     }
     if (state.candidate.choice == ChunkChoice::kContiguous) {
       state.search_time = now;
     }
-    // After a failure it tries the regions in order, so that none comes twice before all others.
-    const size_t skip_count = failed_regions.empty() ? session_.node.options.node_id : 0;
-    const auto candidate = CO_TRY(co_await find_region(session_, state.candidate.region + 1, kind,
-                                                       state.candidate.choice, skip_count));
-    if (!has_reserved && !candidate) {
-      co_return tl::unexpected(has_reserved.error());
+    const auto candidate = CO_TRY(
+        co_await find_region(session_, state.candidate.region + 1, kind, state.candidate.choice,
+                             session_.node.options.node_id, failed_regions));
+    if (!candidate && !failed_regions.empty()) {
+      co_return tl::unexpected(last_error);
     }
     if (!candidate) {
       co_return false;

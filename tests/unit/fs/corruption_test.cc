@@ -1,5 +1,7 @@
 // Pages whose checksum is valid and whose content is not. Each must give EIO and change nothing.
 
+#include <fcntl.h>
+
 #include "file_system_fixture.h"
 #include "format/directory_page.h"
 #include "format/inode_pages.h"
@@ -152,6 +154,34 @@ TEST_F(CorruptionTest, AllocationFailsIfEveryRegionIsCorrupt) {
   }
   mount_all_nodes();
   EXPECT_EQ(get_error(write(0, file, 0, "data")), EIO);
+}
+
+TEST_F(CorruptionTest, AllocationUsesFragmentsIfTheOnlyEmptyChunkIsCorrupt) {
+  const InodeId file = create_file(0, root, "file");
+  const InodeId filler = create_file(0, root, "filler");
+  const auto allocate_range = [&](int mode, uint64_t offset, uint64_t length) {
+    return run(
+        0, get_node(0).allocate_range(caller, filler, mode | FALLOC_FL_KEEP_SIZE, offset, length));
+  };
+  const Superblock& superblock = cluster.get_superblock();
+  ASSERT_EQ(get_error(allocate_range(0, 0, superblock.get_volume_bytes())), ENOSPC);
+  for (uint64_t index = 0; index < 4; ++index) {
+    ASSERT_TRUE(allocate_range(FALLOC_FL_PUNCH_HOLE, index * superblock.chunk_bytes, kBlockBytes));
+  }
+  stop_cluster();
+  const auto is_full = [&](uint64_t region) {
+    return std::ranges::all_of(read_page<RegionPage>(superblock.get_region_address(region)).items,
+                               [](ChunkSummary summary) { return summary.free_block_count == 0; });
+  };
+  uint64_t region = superblock.get_region_count() - 1;
+  while (!is_full(region)) {
+    --region;
+  }
+  edit_page<RegionPage>(superblock.get_region_address(region),
+                        [](RegionPage& page) { page.items.back() = {ChunkKind::kData, 60}; });
+  mount_all_nodes();
+  ASSERT_TRUE(write(0, file, 0, "data"));
+  EXPECT_EQ(read(1, file), "data");
 }
 
 TEST_F(CorruptionTest, AllocationPassesOverACorruptChunkInEveryRegion) {
