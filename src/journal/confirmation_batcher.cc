@@ -8,6 +8,10 @@ namespace {
 
 // With quicker pings, a wait for other callers saves less than its timer costs.
 constexpr Duration kSlowPingLatency = std::chrono::microseconds(500);
+// The array counts as saturated once all pings have queued this long, for the second duration. A
+// busy machine delays them more briefly. With a longer one, nodes would not all enter the state.
+constexpr Duration kMinQueueDelay = std::chrono::milliseconds(1);
+constexpr Duration kMinQueueDuration = std::chrono::milliseconds(30);
 // Batched records remove the queue that is the sign of a saturated array, so that sign is kept.
 constexpr Duration kSaturationDuration = std::chrono::seconds(5);
 // With fewer callers in need of a confirmation, a record waits for no batch.
@@ -133,12 +137,21 @@ Task<> ConfirmationBatcher::wait_for_ping() {
   if (!co_await client_.confirm_registration()) {
     co_await sleep_until(Instant::max());  // The end of the session cancels the call.
   }
+  record_ping_latency(get_iteration_time() - start_time);
+}
+
+void ConfirmationBatcher::record_ping_latency(Duration latency) {
+  ping_latency_.add_sample(latency);
+  base_ping_latency_ = std::min(base_ping_latency_, latency);
+  const Duration recent_latency = ping_latency_.get_minimum();
   const Instant now = get_iteration_time();
-  ping_latency_.add_sample(now - start_time);
-  base_ping_latency_ = std::min(base_ping_latency_, now - start_time);
   // A queue in the network delays pings nearly as much as records. One at the disk does not.
-  if (pacer_.get_delay() > Duration::zero() &&
-      2 * pacer_.get_recent_latency() <= 3 * ping_latency_.get_minimum()) {
+  if (recent_latency < base_ping_latency_ + kMinQueueDelay ||
+      3 * recent_latency < 2 * pacer_.get_recent_latency()) {
+    queue_start_time_.reset();
+  } else if (!queue_start_time_) {
+    queue_start_time_ = now;
+  } else if (now - *queue_start_time_ >= kMinQueueDuration) {
     saturation_end_time_ = now + kSaturationDuration;
   }
 }

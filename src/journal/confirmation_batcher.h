@@ -52,12 +52,14 @@ class ConfirmationBatcher {
   Task<> complete_request();
   Task<> wait_for_arrivals();
   Task<> wait_for_ping();
+  void record_ping_latency(Duration latency);
 
   BlockClient& client_;
   Journal& journal_;
   const CommitPacer& pacer_;
   RecentLatency ping_latency_;
   Duration base_ping_latency_ = Duration::max();
+  std::optional<Instant> queue_start_time_;
   Instant saturation_end_time_ = Instant::min();
   Instant busy_end_time_ = Instant::min();
   std::unique_ptr<Batch> next_batch_ = std::make_unique<Batch>();

@@ -230,6 +230,16 @@ TEST_F(ConfirmationBatcherTest, RecordsWaitForNoBatchUnlessTheArrayIsSaturated) 
   EXPECT_LT(max_commit_latency, kRoundTrip + kFlushLatency + 300us);
 }
 
+TEST_F(ConfirmationBatcherTest, BriefQueueIsNoSaturation) {
+  start_callers(kCallerCount);
+  const uint64_t initial_count = get_counter("journal.confirmations_by_record");
+  saturate_array();
+  simulator.run_for(45ms);
+  simulator.get_network().set_queue_delay(endpoint.host, {});
+  simulator.run_for(1s);
+  EXPECT_EQ(get_counter("journal.confirmations_by_record"), initial_count);
+}
+
 TEST_F(ConfirmationBatcherTest, StalledDiskDoesNotStallConfirmations) {
   saturate_array();
   start_other_requests();
