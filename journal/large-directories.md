@@ -116,4 +116,4 @@ gives 414, 1,453, 5,855 and 23,096 a second for 1, 4, 16 and 64 nodes, which is 
 ## What stands in the way
 
 A hashed directory that is much larger than one checkpoint needs one scattered write for each delivery, and the table shows 0.9. At 40,000 a second that is about all the requests that this disk serves. Only
-names that are adjacent in the order of their arrival remove it. Below that, the limit is the [CPU time](where-the-time-goes.md) of any directory.
+names that are adjacent in the order of their arrival remove it, which [time slices](time-slices.md) have since done. Below that, the limit is the [CPU time](where-the-time-goes.md) of any directory.
