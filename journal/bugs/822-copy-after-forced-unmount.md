@@ -21,7 +21,7 @@ file and waits for that lock. So either the helper sees the seal, or the call wa
 
 **Failed attempt.** The helper first polled the FUSE device instead of reading a seal. It has a descriptor table of its own, without that device, so that it cannot keep a killed node's connection open.
 
-**Test.** `NodeStopTest.AbortedGetReturnsOnlyAfterACopyThatHasStarted` replaces the expected failure, which required the call to return while the copy was blocked.
+**Test.** `NodeStopTest.AbortedGetReturnsOnlyAfterACopyThatHasStarted` replaces the expected failure, which required the call to return while the copy was blocked. Without the library's wait, both of its checks fail.
 
 **Cost.** A descriptor for each channel, and seven system calls for each group of up to 128 gets. Puts and removals are unchanged. A node of 502501e2 rejects the new flag, so the library then reads by system calls.
 

@@ -24,6 +24,8 @@ Each entry has its own sentinel, because a fixed value would also be the checksu
 **Test.** `RootReserveTest.ExtentNodesOfUsersLeaveSpaceForRoot` and `FileSpaceTest.ScatteredWritesIntoPreallocatedBlocksSucceedOnAFullVolume` were the expected failures, and now also require every write to succeed.
 `PackedExtentTest` covers the encoding, and `PackedExtentRepairTest` the repair. `FailedAllocationTest.ZeroRangeNeedsNoExtentNode` replaces a test that required an ENOSPC of `ZERO_RANGE` which no longer occurs.
 
+**A mistake.** At first any block count with its top bit set was taken for a packed entry, so a corrupt count gave ESTALE instead of EIO. `CorruptionTest` found that.
+
 **Cost.** The first packed page sets the feature bit 0x20, after which 502501e2 refuses the volume. A packed node decodes into up to 1,000 extents instead of 168. A delivery's inode is never packed.
 
 **What remains.** Extents of formats 1 and 2 have no room for checksums, so a write to them can still take a node from the reserve. Users cannot make more of those.

@@ -38,7 +38,7 @@ Four had failed, and each then passed twice on an idle machine:
 
 ## The units under systemd
 
-`tests/packaging/run-in-vm` has not passed with these fixes.
+`tests/packaging/run-in-vm` did not pass with these fixes at first.
 
 - On 6a4fdf8d and the starved host, it failed at the abort step and at the late block server. Coordinator takeovers interrupted recoveries repeatedly; b914b1b8 is a suspect.
 - On eac91890 and an idle host, it passed the first boot, the reboot and the move of the volume, and failed in "Freezing the owner": the start of `second-standby` was cancelled.
@@ -55,3 +55,5 @@ Later runs, on a busy host, explained each of these:
 
 One run also counted 29 messages instead of 28. By the times in its log, Postfix had been stopped between queueing a message and removing its file from `maildrop`, on the local disk, and queued it again.
 That step now requires each subject, and no `Message-Id` twice.
+
+With these changes, `tests/packaging/run-in-vm` passed on c4433b06.
