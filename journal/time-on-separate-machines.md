@@ -124,7 +124,7 @@ the longest delivery took 0.7 s. It models neither the nodes' restart between ru
 ## What stands in the way
 
 The array's and the lock servers' machines pay 26 to 39 µs for a small request, whatever the filesystem does. So the rate follows the packets: the best row has 1.8 for a delivery, and the worst 32.
-One host name needs two lock round trips, and `stoppable` seven pings, of which concurrent calls share only a part.
+One host name needs two lock round trips, and `stoppable` seven pings, of which concurrent calls share only a part. [They now share more](shared-pings.md).
 
 ## Third question
 
