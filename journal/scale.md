@@ -1,5 +1,7 @@
 # Scale: 100 million files on 20 TiB
 
+The latest run, with faults, is in [the last section](#through-the-mounts-with-faults-from-10-to-100-million-files).
+
 ## Question
 
 Do the I/O, lock traffic and memory of an operation stay flat as the volume and its largest
@@ -156,3 +158,94 @@ One run on ext4, **on a loaded machine**, whose noise exceeds the differences. A
 - **`statfs`** reads the whole region table: 22 ms at 15 TiB on a loaded machine. A cache would add to the documented lag of half a second, and was not built.
 - **A node's first allocation after its mount** reads the table once, and once more up to the first free region.
 - **`fsck`** takes about 380 MiB on an empty volume of 16 TiB, most of it for the table of chunks.
+
+## Through the mounts, with faults, from 10 to 100 million files
+
+`bench/growth` grows one volume with batched puts on 8 mounted nodes, and repeats the same steps at each size. A file's name and content follow from its index, so every listing, read and count is checked.
+A fifth of the files are in `/hot`, with 64 host names, and the rest in mailboxes of 1,000. One in 997 has a body of up to 4 KiB. Each mount runs two batches of 250 at once.
+
+```sh
+bench/growth DIRECTORY up fill=10000000 down fsck up list read remove statfs usage scrub
+SAMPLE_COUNT=500000 bench/growth DIRECTORY faults
+```
+
+**The image of 20 TiB was on tmpfs,** without flush latency, with the default caches. All processes shared 8 CPUs of a machine whose load average was 40 to 320. So the counts and the memory are reliable,
+the CPU times less so, and the wall times least. There was one run, of 38d32450. 100 million files use 54.2 GiB. **No answer was wrong at any size, and `fsck` and `scrub` found nothing.**
+
+| Files; in `/hot` | 10; 2 million | 30; 6 million | 100; 20 million | 300; 60 million, **extrapolated** |
+| --- | --- | --- | --- | --- |
+| Fill of the mailboxes: files/s; daemons' CPU µs for each | 156,000; 47 | 120,000; 55 | 112,000; 54 | Flat |
+| Fill of `/hot` | 144,000; 46 | 108,000; 56 | 74,000; 83 | Until every put reads and writes a bucket |
+| Block requests in `/hot` for a read; a removal; a put | 1.3; 1.3; 0.1 | 1.6; 1.5; 0.4 | 1.9; 1.9; 0.8 | About 2; 2; 1 |
+| The same in a mailbox | 1.9; 1.6; 0.5 | 1.9; 1.9; 0.5 | 1.9; 1.9; 0.5 | Flat |
+| Listing of `/hot` | 1.7 s | 4.5 s | 14.6 s | 45 s |
+| `fsck`: wall; CPU; memory | 3.1 s; 6.6 s; 579 MiB | 10 s; 20 s; 741 MiB | 35 s; 57 s; 1,302 MiB | 2 min; 3 min; 2.9 GiB |
+| `usage` | 12 s; 9.4 s; 98 MiB | 33 s; 28 s; 196 MiB | 106 s; 86 s; 493 MiB | 5.5 min; 4.5 min; 1.3 GiB |
+| `scrub --rate 100G` | 28 s; 14 s; 39 MiB | 84 s; 40 s; 57 MiB | 548 s at the highest load; 168 s; 65 MiB | 15 to 30 min; 8 min; under 100 MiB |
+| Peak MiB without a fault: node; lock server; block server | 84; 49; 1,237 | 102; 49; 1,096 | 112; 49; 1,331 | Bounded by the caches |
+| Slowest batch during the crash of a node's process | 0.5 s | 0.7 s | 2.0 s | |
+| Of a node's machine | 2.5 s | 2.3 s | 2.7 s | Flat |
+| Of the block server | 1.0 s | 1.6 s | 1.4 s | Flat |
+| Of a lock server | 0.3 s | 0.4 s | 0.4 s | Flat |
+
+No cost grew faster than the files. The requests in `/hot` rise only because fewer operations find their bucket in a cache. Starting the cluster took 0.2 s, and `statfs` 20 ms, at each size.
+`usage` makes 0.8 to 0.94 million files a second, which misses its target of 1 million. `scrub` reads 55 GiB here; at its default rate, a volume with 15 TB of data takes 40 hours.
+`fsck --repair` of one overwritten inode among the 100 million removed that name and no other, in 276 s, with 259 s of CPU and 1,346 MiB.
+
+**A node exceeded its 256 MiB,** with up to 344, in the runs with faults. Its memory rose by about 10 MiB a second while it removed files after another machine's crash, and stayed. That matches [630](bugs/630-grace-period-keeps-new-files.md).
+In those runs the lock servers reached 163 MiB.
+
+Later programs mounted the same volume: 46715c69, and 83ee154b, which has time slices. Both passed the listings, reads, removals and faults, with the same counts except where [632](bugs/632-mass-removal-stalls-others.md) applies.
+Removals in mailboxes rose from 26,000 to 74,000 a second with its fix, and their journal records fell from 0.73 to 0.12 each. `scrub` of 46715c69 took 369 s. On tmpfs the block server has no intent log, so this says nothing about a raw device.
+
+POSIX deliveries with a 1 ms flush were all verified. Three alternating runs made 1,501, 2,838 and 2,326 a second into an empty directory, and 1,547, 2,887 and 1,739 into the 20 million entries.
+The machine's load decided those rates. **The target of 15% for a large directory is therefore still not measured.**
+
+With 83ee154b, the 8 nodes then removed all 20 million entries at 48,000 a second, and no batch took over 0.32 s. That filled the lock servers' caches of 512 MiB, and each used up to 774 MiB.
+The empty directory kept its buckets: a listing took 2.7 s and `rmdir` 41 s. On another volume with a 1 ms flush, `rmdir` took 0.85 s after 250,000 entries and 3.6 s after a million.
+`fsck` then counted exactly 80 million files, in 43.5 GiB.
+
+### 256 nodes
+
+One run of 86ffaae5 on an idle machine of 32 vCPUs: an image on a disk, a 1 ms flush, 5.12 million files, and one batch of 250 on each node at a time. No answer was wrong, and `fsck`, `usage` and `scrub` passed before the faults.
+
+| Step | Files/s | Slowest batch |
+| --- | --- | --- |
+| Fill of a new `/hot`; of the mailboxes | 120,000; 376,000 | 6.5 s; 2.2 s |
+| Removals in `/hot`; in mailboxes | 56,000; 80,000 | 3.5 s; 1.2 s |
+| Puts; removals, with the crash of a node's process | 89,000; 113,000 | 5.9 s; 2.3 s |
+| Of a node's machine | 136,000; 142,000 | 3.6 s; 2.8 s |
+| Of the block server | 31,000; 38,000 | [13.5 s; 7.3 s](bugs/887-restart-stall-grows-with-the-nodes.md) |
+| Of a lock server | 110,000; 100,000 | 1.4 s; 1.7 s |
+
+With 64,000 operations in flight, a batch waits 0.5 to 1 s in any case. Each load began on a cluster that was idle or had just started. Why some batches took 6 s without a restart was not found out.
+
+Without faults, a node used at most 82 MiB, a lock server 423 MiB and the block server 1,679 MiB. POSIX deliveries made 15,294 a second on 256 nodes of 2 mounts, and 21,774 on 64 of 8. That is 70%, and misses the target of 80%.
+
+The volume used 0.9 GiB more than the same files do after a fill by 8 or 16 nodes. The likely cause, which was not checked, is contention splits of the 100 directories in which all nodes created mailboxes.
+
+### A cache of a tenth of the metadata
+
+The same volume then grew to 10 million files and 6.3 GiB, on 16 nodes with a cache of 580 MiB. From a restart, it made 54,000 reads and 44,000 removals a second in `/hot`, and 29,000 and 102,000 in mailboxes.
+`usage` took 11 s and `fsck` 4.2 s. The block server stayed below 710 MiB, except for 924 MiB during `usage`. The time on that machine ended before the comparison of cache sizes.
+
+That comparison ran on the loaded machine instead, with 83ee154b, 3 million files on a disk and 4 nodes of 8 mounts. A listing warmed the cache before each of three alternating rounds.
+
+| Cache | Deliveries/s into 600,000 entries | MiB read from the disk in a run |
+| --- | --- | --- |
+| 4 GiB | 1,445; 3,354; 2,120 | 18; 34; 32 |
+| 175 MiB, a tenth of the metadata | 1,889; 899; 3,503 | 28; 31; 37 |
+| 18 MiB, half of the directory | 3,665; 654; 4,321 | 136; 60; 160 |
+
+The rates are noise, so **the target of 25% is still not measured.** The reads show that a tenth suffices for this load, since it holds the directory. With that cache, all four faults, `usage`, `scrub` and `fsck` passed, and the slowest batch took 2.6 s.
+
+### What broke
+
+| Bug | State |
+| --- | --- |
+| [885](bugs/885-put-burst-holds-the-root.md): a burst of puts into a new directory stalled for 10 s | Fixed |
+| [886](bugs/886-stat-scans-after-a-crash.md): after a writer's crash, a `stat` of 20 million entries takes 6.8 s | Open |
+| [887](bugs/887-restart-stall-grows-with-the-nodes.md): the stall after a restart of the block server grows with the nodes | Open |
+| [888](bugs/888-replay-never-ends-on-slow-links.md): on slow links, that recovery never ends | Open |
+
+Not tried: a volume whose data blocks are mostly in use, an aged one, millions of directories, and `usage` or `scrub` at this size beside writers.
