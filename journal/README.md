@@ -17,6 +17,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 
 - [Where the time goes](where-the-time-goes.md)
 - [Where the time goes on separate machines](time-on-separate-machines.md)
+- [Where the time goes on a raw device](raw-device-time.md)
 - [Separate machines](separate-machines.md)
 - [Modelling 64 machines on one](benchmark-set-up.md)
 - [Baseline](baseline.md)
@@ -38,6 +39,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [Name locks and forwarding against bucket locks](name-locks-and-forwarding.md)
 - [Renames onto one name](one-name.md)
 - [Host groups: a delivery without a lock round trip](host-groups.md)
+- [Time slices: a large directory at the cost of a small one](time-slices.md)
 - [Searching and editing buckets in place](bucket-layout.md)
 - [Directory times without an exclusive lock for each change](directory-times.md)
 - [Listings that show one name of a rename](listings.md)
@@ -64,6 +66,7 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 
 - [How the block server makes writes durable](block-server-durability.md)
 - [The block server's storage engine](block-server-engine.md)
+- [The log area: an intent log on a raw device](log-area.md)
 - [One flush for a commit of the intent log](block-log-one-flush.md)
 - [The block server at the peak](block-server-at-the-peak.md)
 - [A lock convoy in the block server's cache](cache-lock-convoy.md)
@@ -79,8 +82,10 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [File locks across a silence, a crash and a reload](file-lock-survival.md)
 - [Membership: timing and decisions](membership.md)
 - [Recovery: the argument](recovery.md)
+- [Quarantine of pages that replay cannot write](quarantine.md)
 - [No ping where the lease is proof](clock-mode.md)
 - [Which pings `stoppable` needs](inherited-confirmation.md)
+- [Pings and records in shared packets](shared-pings.md)
 - [Stopped machines and the power fence](power-fence.md)
 - [A call that has returned stays done](returned-calls.md)
 - [The errors that remain after a fence](fenced-errors.md)

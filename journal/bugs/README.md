@@ -11,20 +11,14 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 
 - 481: [A node behind a very slow link stalls others for more than 3 s](481-very-slow-link-stalls-others.md)
 - 627: [An outage of over 2 minutes makes Dovecot reuse UIDs](627-long-outage-reuses-uids.md)
-- 632: [A mass removal stalls other nodes' creates in that directory](632-mass-removal-stalls-others.md)
-- 633: [Some removals starve after each node has polled the directory](633-removals-starve.md)
 - 634: [The block server's and a node's memory grow with the number of callers](634-memory-grows-with-callers.md)
-- 643: [On multipath, the block server writes one range at a time](643-queue-depth-one-on-multipath.md)
 - 707: [A paused node loses an open, unlinked file across a restart of all lock servers](707-paused-node-loses-unlinked-file.md)
 - 715: [A lock was lost for another range of its file, or for a collision of hashes](715-inexact-record-loses-lock.md)
 - 716: [A process that may have lost a lock gets EIO until it exits](716-bystander-of-a-lost-lock-gets-eio.md)
 - 721: [A write of many segments was torn, and other appends could land inside a long one](721-split-writes.md)
 - 725: [The node's helper threads need its mount, and keep it busy](725-helpers-need-the-mount.md)
-- 726: [The unlink of an open file needs space](726-unlink-of-an-open-file-needs-space.md)
 - 729: [A directory's times after a clock that was ahead (partly fixed)](729-directory-times-after-a-wrong-clock.md)
-- 731: [Four results that ext4 would not give](731-differences-from-ext4.md)
-- 733: [Behind a lost chunk header, a repair takes file data for metadata](733-repair-accepts-forged-pages.md)
-- 737: [One damaged page stops the recovery of a whole journal](737-unreplayable-page-stops-recovery.md)
+- 731: [Three results that ext4 would not give](731-differences-from-ext4.md)
 - 738: [One unwritable block, or full thin storage, stalls all nodes](738-unwritable-storage-stalls-all-nodes.md)
 - 740: [A starved node keeps its lease and stalls others](740-starved-node-stalls-others.md)
 - 741: [A failover with a dead node stalls for more than 3 s](741-failover-with-a-dead-node.md)
@@ -39,9 +33,9 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 - 765: [`open(O_CREAT)` followed a removed symbolic link, or gave ESTALE](765-restarted-create.md)
 - 766: [A truncation returned while another kernel had the old size](766-truncation-misses-busy-kernel.md)
 - 800: [A walk can wait for tens of seconds in a directory that never stops moving](800-walk-starves-in-a-moving-directory.md)
-- 811: [A node behind a firewall that sends TCP resets counts as ended](811-reset-connections-count-as-an-exit.md)
-- 822: [A copy into a get's buffer continues after `umount --force`](822-copy-after-forced-unmount.md)
-- 855: [A user's extent nodes can use up root's reserve](855-extent-nodes-exhaust-the-reserve.md)
+- 886: [After a writer's crash, a stat of a very large directory stalls for more than 3 s](886-stat-scans-after-a-crash.md)
+- 887: [The stall after a restart of the block server grows with the nodes](887-restart-stall-grows-with-the-nodes.md)
+- 888: [On slow links, the replay after a restart of the block server never ends](888-replay-never-ends-on-slow-links.md)
 
 ## Fixed, refused or settled as a limit
 
@@ -328,6 +322,8 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 629 | [Puts that wait for the orphan table prevent its growth](629-puts-block-the-orphan-table.md) |
 | 630 | [Crashes of idle machines stall a node that replaces files](630-grace-period-keeps-new-files.md) |
 | 631 | [A rejoin lost uncontended locks if there were many](631-rejoin-loses-uncontended-locks.md) |
+| 632 | [A mass removal stalls other nodes' creates in that directory](632-mass-removal-stalls-others.md) |
+| 633 | [Some removals starve after each node has polled the directory](633-removals-starve.md) |
 | 635 | [A journal of an odd number of blocks made its node fence itself](635-odd-journal-size.md) |
 | 636 | [A user's writes into preallocated space fail at root's reserve](636-reserve-fails-preallocated-writes.md) |
 | 637 | [One cut link to the coordinator fences a healthy node](637-one-cut-link-fences-a-node.md) |
@@ -336,6 +332,7 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 640 | [Lock servers that have handed over as slow replace no failed coordinator](640-slow-servers-never-take-over.md) |
 | 641 | [A lock server just within the peer timeout keeps its shards](641-slow-server-keeps-its-shards.md) |
 | 642 | [A failed node's journal goes to a slow node](642-slow-replayer.md) |
+| 643 | [On multipath, the block server wrote one range at a time](643-queue-depth-one-on-multipath.md) |
 | 644 | [A restored snapshot powered off healthy machines](644-copy-powers-off-the-original.md) |
 | 645 | [A restored copy made the original refuse its own image](645-copy-shares-the-mark.md) |
 | 646 | [A standby with a device of the size before `grow` took over](646-standby-with-a-small-device.md) |
@@ -359,17 +356,32 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 712 | [A crash of the node's process failed the writes beyond 32 MiB](712-crash-fails-large-writes.md) |
 | 713 | [Listings beyond 16 MiB gave EIO after a crash if `/tmp` was full](713-listing-with-full-temporary-directory.md) |
 | 714 | [A crash, a forced reload or a short pause killed lock holders](714-node-fault-kills-lock-holders.md) |
+| 726 | [The unlink of an open file needed space](726-unlink-of-an-open-file-needs-space.md) |
+| 733 | [Behind a lost chunk header, a repair took file data for metadata](733-repair-accepts-forged-pages.md) |
+| 737 | [One damaged page stopped the recovery of a whole journal](737-unreplayable-page-stops-recovery.md) |
 | 760 | [`reload` exited with 0 for a wrong key or address](760-reload-with-wrong-key.md) |
 | 801 | [A rename succeeded and changed nothing](801-rename-succeeds-without-effect.md) |
 | 810 | [A live node that heard no server counted as ended](810-live-node-counts-as-ended.md) |
+| 811 | [A node behind a firewall that sends TCP resets counted as ended](811-reset-connections-count-as-an-exit.md) |
 | 820 | [Calls took effect after `umount --force` had ended them](820-calls-after-forced-unmount.md) |
 | 821 | [A node left mounted across `mkfs --force` locked all others out](821-node-of-replaced-volume.md) |
+| 822 | [A copy into a get's buffer continued after `umount --force`](822-copy-after-forced-unmount.md) |
 | 850 | [After damage to the stamp, the repair gave up an intact log](850-lost-stamp-refuses-own-log.md) |
 | 851 | [The repair gave shared blocks to a stale inode](851-repair-gives-blocks-to-stale-inode.md) |
 | 852 | [The repair adopted a superblock from a stored file](852-repair-adopts-foreign-superblock.md) |
 | 853 | [After a misdirected write, the repair named a file in another directory](853-repair-names-file-in-wrong-directory.md) |
 | 854 | [The repair's failing blocks filled the volume, or replaced a hole](854-repair-placeholders.md) |
+| 855 | [A user's extent nodes could use up root's reserve](855-extent-nodes-exhaust-the-reserve.md) |
 | 860 | [Results that differed from those of ext4, and were not listed](860-small-differences-from-ext4.md) |
+| 885 | [A burst of puts into a new directory stalls for many seconds](885-put-burst-holds-the-root.md) |
+| 910 | [The role of coordinator alternated when all processes lacked CPU time](910-coordinators-alternate-on-a-starved-host.md) |
+| 911 | [The manual's commands for a standby stalled the cluster for 90 s](911-standby-setup-stalls-for-90-s.md) |
+| 912 | [A starved lock server could keep its shards for over 3 s](912-starved-server-stays-by-luck.md) |
+| 920 | [An unwritable block of the log area stopped every replay](920-unwritable-log-block-stops-every-replay.md) |
+| 921 | [Two hosts fenced each other for ever during a slow replay](921-hosts-fence-each-other-during-a-slow-replay.md) |
+| 922 | [One unreadable block of the log area stopped the volume](922-unreadable-log-block-stops-the-volume.md) |
+| 923 | [An interrupted repair forgot that a log area had been erased](923-interrupted-repair-forgets-an-erased-log.md) |
+| 924 | [A detached log undid the writes of the previous release](924-detached-log-undoes-writes-of-the-previous-release.md) |
 
 ## Leads
 
@@ -389,6 +401,8 @@ From reading, or seen once. None has a test.
 - **Storage:** a damaged progress sector made the block server refuse the current image. A blocked iSCSI path may delay a takeover, since the paths are tried in turn. `import` clamps times after 2262 without an error.
   A delayed read of the view record may log a false "volume lacks writes".
 - **Stalls:** one node's link to the coordinator with a round trip of 0.8 to 0.95 s stalled others for up to 7 s on a loaded machine (481), and at 1.4 s that node was once fenced. Two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
+  On overloaded separate machines, faults of a node stalled the others for [3.05 to 6.5 s](../checks/device-log-on-separate-machines.md), ten times; no earlier commit ran beside it. With 256 nodes, some batches took [6 s without a fault](../scale.md).
+- **Log area:** an [older stamp on 4 KiB sectors](../log-area.md), and a salvage after two damages (922).
 - **Operation:** the mount helper polls `findmnt` every 50 ms, which took over 30 s of CPU in a loaded emulator. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.
