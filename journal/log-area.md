@@ -50,7 +50,7 @@ An independent tester found those five bugs within 35 minutes. The tests with se
 ## Costs
 
 - A thin device keeps the area allocated once the log has filled it. `ThinDeviceTest` failed for that reason: it had required that the pool's use fall from 52 MiB to below 24, and it now started at 66. It now requires the same fall of 29 MiB, from whatever the use is.
-- A discard also syncs the device and revokes the log's records, as for an image file. In an emulated guest with chunks of 256 KiB, space returned to the pool at 1.1 MiB a second instead of 2.3. That is one run of each.
+- At first a discard also synced the device and revoked the log's records, as for an image file. In an emulated guest with chunks of 256 KiB, space returned to the pool at 1.1 MiB a second instead of 2.3, and that test failed again on a starved host. A log area holds only a second of writes, and free space is discarded after ten, so it needs neither step.
 - A failover at 10,000 deliveries a second stalled for 2.20 to 2.30 s in three runs. The earlier single figure, without a log, is 2.22 s.
 
 **Open lead, from reading.** On a device with 4 KiB sectors, the stamp shares a sector with the claim token. The loser of two simultaneous starts could write an older stamp back. The next checkpoint corrects it, and a crash before that would leave a log that is refused.

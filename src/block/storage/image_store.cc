@@ -228,7 +228,9 @@ Status ImageStore::discard(uint64_t offset, uint64_t length) {
   // A failed call may have deallocated a part of the range.
   if (is_discarded.value_or(true)) {
     cache_->invalidate_range(begin, end - begin);
-    if (log_) {
+    // The range's content is unspecified, so the revocation only keeps a replay from allocating it
+    // again. A shared log holds no record that is as old as the free space which nodes discard.
+    if (log_ && !has_shared_log_) {
       TRY(image_syncer_->run_commit());
       TRY(revoke_records(begin, end - begin));
     }

@@ -4,8 +4,8 @@
 // at once, and the next commit makes it durable in the way that DurabilityMode selects.
 //
 // With the intent log, every write is logged, and a flush is a commit. Replay thus leaves each
-// sector with its last committed content and never undoes a flushed write. A streamed write or a
-// discard is instead synced in the image, and then revokes the records of its range.
+// sector with its last committed content and never undoes a flushed write. A streamed write is
+// instead synced in the image, and then revokes the records of its range.
 
 #include "block/storage/checkpointer.h"
 #include "block/storage/durability_mode.h"
