@@ -131,6 +131,13 @@ The first table's job on the raw device, one run each, on three machines. The la
 
 The last nodes again share a CPU with two others, and waited 23.6 ms for pings against 19.1. The middle column's tail of 1.6 s appeared once, and its cause was not found.
 
+ba766dfb then alternated with 502501e2 on one machine, both with their compiler profiles, into 200,000 entries:
+
+| Deliveries/s | Run 1 | 2 | 3 | Disk writes for a delivery | Idle CPU µs |
+| --- | --- | --- | --- | --- | --- |
+| 502501e2 | 7,610 | 8,237 | 8,939 | 4.9 to 5.4 | 1,840 to 2,160 |
+| ba766dfb | 18,496 | 18,592 | 18,031 | 0.6 | 390 to 410 |
+
 ## What stands in the way
 
 **The raw device makes three quarters of an image's rate with `stoppable`, and the job takes three times its limit.** The disk is no longer the reason: a durable write takes 1.3 ms in the block server, of which 1 ms is the flush.
@@ -138,5 +145,5 @@ The last nodes again share a CPU with two others, and waited 23.6 ms for pings a
 - **Pings are 60% of a delivery.** They are serial, and on a shared device each includes a read. A stopped machine's clock proves nothing, so that read cannot become a lease.
   Without pings, the same device makes 27,400 a second. An array whose reads take longer than this disk's 0.2 ms will lose more.
 - **The last column's records start later,** by 2.4 ms in all, and there are 1.7 for a delivery instead of 2.1. Between the two commits, nodes began to batch confirmations with records when the array seems saturated.
-  A ping with a read takes almost as long as a record, which may be mistaken for that. No run has isolated this.
+  A ping with a read takes almost as long as a record, which may be mistaken for that. That was so, and [cda5b31c](shared-pings.md#when-to-batch) ends it.
 - **The last column writes 8 kB more** for a delivery. That was not examined.

@@ -71,14 +71,30 @@ The generator used to put the start of its run in all names. It now uses each de
 `TimeSlicesTest` runs with slices of 16 KiB. Without slices, the 400 names of one second change 316 buckets instead of at most 100. Without the second scan, or without the withdrawal of a proposal, the test of that step fails.
 `experiments/time_slices/early-splits.patch` has those three switches. On 8 real nodes, a directory of 720,000 entries got 4 slices, passed the benchmark's verification and `fsck`, and 502501e2 refused the volume.
 
+## Five minutes
+
+`bench/targets headline` on 64 bound nodes, from 2 million entries, one run each. Every delivery was verified. 502501e2 did not alternate with them, because a run takes 10 minutes.
+
+| Run | Offered; delivered | p99 of each minute, ms | Disk write, ms | Steal, % |
+| --- | --- | --- | --- | --- |
+| Raw device and standby, `stoppable`, `HOST_NAMES=1`, c4433b06 | 16,000; 15,993 | 58; 49; 31; 60; 1,081 | 0.33 to 0.41 | Up to 0.5 |
+| Image, POSIX, one host name, c4433b06 | 28,700; 28,676 | 1,049; 1,524; 2,654; 3,408; 1,163 | 0.33 to 0.39 | Up to 0.1 |
+| Image, the one call, one host name, 8812dc34 | 40,000; 39,998 | 53; 96; 713; 1,196; 154 | 0.52 to 0.70 | Up to 0.2 |
+| Image, POSIX, `HOST_NAMES=1`, 8812dc34 | 40,000; 18,883 | 25,952 to 167,772 | 0.67 to 1.20 | **16 to 34** |
+
+- The one call reached 14.4 million entries with no backlog at the end, and a median of 2.2 ms. The time of a disk write no longer rises with the directory.
+- 28,700 is close to the closed-loop rate of this machine's CPUs, which allow about 36,000. Its median was 41 ms, so the p99 probably comes from a few nodes that fell behind, such as those that share a CPU with two others. That was not checked.
+- The last run says little about the product. **Whether POSIX calls with host names hold 40,000 is not known.**
+- The device's last minute was not examined. Its build still [batched confirmations](shared-pings.md#when-to-batch) where that loses.
+
 ## What stands in the way
 
-**This run does not show a p99 of 25 ms.** Without steal time, the median second had 9 to 34 ms and the worst 41 to 688 ms. The higher medians coincide with waves of splits, at 0.04 for a delivery, and with a review.
+**No run shows a p99 of 25 ms.** In the first table, without steal time, the median second had 9 to 34 ms and the worst 41 to 688 ms. The higher medians coincide with waves of splits, at 0.04 for a delivery, and with a review.
 The small directory had a second of 188 ms too, so some of the tail is [older](commit-stages.md#the-stall). Its causes were not separated. With free CPU time and no disk stalls, the simulator has a p99 of 8 to 9 ms.
 
 0.19 writes remain against the small directory's 0.09. The likely reason is that a slice's buckets lie among those of the others, so fewer of their writes merge.
 
-Not measured: POSIX calls and consumers on a directory with slices, the cost of a review by itself, and 64 nodes that start on slices without buckets. That happens if they all take a new, common host name, and may cost one cold start for each slice.
+Not measured: consumers on a directory with slices, the cost of a review by itself, and 64 nodes that start on slices without buckets. That happens if they all take a new, common host name, and may cost one cold start for each slice.
 
 ## Wrong guesses
 
