@@ -35,5 +35,8 @@ Somebody other than their authors read the changes of the existing unit tests, a
 | --- | --- |
 | 099836d9 | Failed in `asan`, where two classes of one name clashed, and in `ThinDeviceTest` |
 | 8812dc34 | Failed only in `guest`, while the host took up to half of the CPU time: `ThinDeviceTest` again, and four runs of `CachedPathTest` and `DirectoryCacheTest` |
+| 8aab5083, only `guest` | The same host. `ThinDeviceTest` passed. 12 runs of `CachedPathTest` failed, and one of `StoppedMachineTest` |
 
-The first of those led to discards without a sync. The others never got a directory cached, which needs 12 lookups within 250 ms in an emulated guest. They had passed on 099836d9, and one has failed that way before. They are unchanged, and can fail again on a starved host.
+- `ThinDeviceTest` led to discards without a sync.
+- The cache tests never got a directory cached, which needs 12 lookups within 250 ms. 12 guests of 4 CPUs ran at once, and unrelated tests took three times as long as usual. With 3 guests, all 11 passed at 53% of steal time. They are unchanged, and CI now runs them afterwards, in 4 guests.
+- In `StoppedMachineTest`, the second host's block server did not exit after SIGKILL. The presumed cause is the test's disk: libfuse has 10 threads by default, and each stalled request of the first host occupies one. That limit is lifted. The failure was not reproduced.

@@ -1,6 +1,6 @@
 #include "known_bugs/faulty_disk.h"
 
-#define FUSE_USE_VERSION 31
+#define FUSE_USE_VERSION 312
 #include <fuse.h>
 #include <sys/mount.h>
 
@@ -61,7 +61,13 @@ FaultyDisk::FaultyDisk(const Path& backing_path, Path mount_point)
   fuse_opt_free_args(&arguments);
   std::filesystem::create_directory(mount_point_);
   CHECK(filesystem_ != nullptr && fuse_mount(filesystem_, mount_point_.c_str()) == 0);
-  loop_thread_ = std::thread([this] { fuse_loop_mt(filesystem_, 0); });
+  loop_thread_ = std::thread([this] {
+    // Each stalled operation of host 0 occupies a thread, and the default allows 10 in all.
+    fuse_loop_config* const config = fuse_loop_cfg_create();
+    fuse_loop_cfg_set_max_threads(config, 1000);
+    fuse_loop_mt(filesystem_, config);
+    fuse_loop_cfg_destroy(config);
+  });
 }
 
 FaultyDisk::~FaultyDisk() {
