@@ -38,5 +38,5 @@ Somebody other than their authors read the changes of the existing unit tests, a
 | 8aab5083, only `guest` | The same host. `ThinDeviceTest` passed. 12 runs of `CachedPathTest` failed, and one of `StoppedMachineTest` |
 
 - `ThinDeviceTest` led to discards without a sync.
-- The cache tests never got a directory cached, which needs 12 lookups within 250 ms. 12 guests of 4 CPUs ran at once, and unrelated tests took three times as long as usual. With 3 guests, all 11 passed at 53% of steal time. They are unchanged, and CI now runs them afterwards, in 4 guests.
+- The cache tests never got a directory cached, which needs 12 lookups within 250 ms. 12 guests of 4 CPUs ran at once, and unrelated tests took three times as long as usual. With 3 guests, all 11 passed at 53% of steal time. They are unchanged, and CI now runs them afterwards, in 4 guests. **That is no cure:** in the next run, at about 60% of steal time, their set-up failed again, and the run was stopped. The rest of that stage had passed. The set-up must stop depending on the machine's speed.
 - In `StoppedMachineTest`, the second host's block server did not exit after SIGKILL. The presumed cause is the test's disk: libfuse has 10 threads by default, and each stalled request of the first host occupies one. That limit is lifted. The failure was not reproduced.
