@@ -34,3 +34,21 @@ Emulated guests need real CPUs. At a load average of 230 from other builds, ten 
 Idle priority does not protect against that, because the kernel's autogroups divide the CPUs among terminal sessions first. So the guests do not share a phase with the sanitizers.
 
 Counts in CI are those of one thread, which repeat to two decimals. Instructions and bytes depend on timers and load, and stay in `bench/counts`.
+
+## Compiling beside the tests
+
+The sanitizers' builds and clang-tidy used to run at idle priority beside the tests with real mounts and the guests. That took 19 minutes on a quiet host.
+On a host that withheld up to 60% of the CPU time, three complete runs in a row failed, each in other tests with leases or timeouts.
+A hypervisor does not know a guest's priorities, and the compilers' output shares the disk with the tests' images. Which of the two mattered was not measured.
+Everything that compiles now precedes those tests.
+
+The same runs showed four faults of the tests themselves:
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| `ctest` of the stage `mail` ended in an endless `include` | `scripts/build --tests` configured again on each call. While CMake 3.25 configures, a test program's include file includes itself, and another stage's `ctest` read it | It configures only to switch the tests on, and lists the tests under its lock |
+| `CachedPathTest` and `DirectoryCacheTest` never got a directory cached in a guest | One thread did not reach 12 lookups in 250 ms. Reproduced with a guest on half a core. Fewer guests at a time were no cure | After a failed attempt, the set-up adds up to 32 threads |
+| `CountBudgetTest` counted 28.54 requests, against 28.5 | Cached entries are renewed every 2 s, so a slower run has more renewals for each delivery | The allowance for background work applies to each 2 s. A run of up to 2 s has the old limits |
+| `SpaceTest.LastCloseStartsTheEvictionOfAnUnlinkedFile` took 1.2 s for each file, against 0.44 | It inferred the cause of an eviction from its duration. Since shortages evict for themselves, its writes no longer needed the eviction that it was to test. Six runs at once on two cores took at most 0.3 s for a file, so the 1.2 s remain unexplained | It causes no shortage, waits for the space, and reads a counter of the evictions that a close started |
+
+`check-thin-discard` now gives up after 400 s instead of 90.

@@ -14,6 +14,7 @@ function(add_test_program name)
     set(processor_count 2)
   endif()
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 300
                        PROPERTIES TIMEOUT 900 LABELS ${name} PROCESSORS ${processor_count})
 endfunction()
 

@@ -23,7 +23,12 @@ inline bool is_cached(const Path& path) {
 
 // Uses the directory `path` until is_cached is true.
 inline void cache_directory(const Path& path) {
+  // Only frequent lookups are cached. On a slow machine, one thread cannot reach their rate.
+  constexpr size_t kMaxThreadCount = 32;
+  size_t thread_count = 0;
   const auto use_directory = [&] {
+    run_in_parallel(thread_count, [&](size_t) { get_status(path); });
+    thread_count = std::min(thread_count + 8, kMaxThreadCount);
     for (int count = 0; count < 20; ++count) {
       get_status(path);
     }

@@ -12,6 +12,9 @@ constexpr uint64_t kDeliveryCount = 200;
 constexpr int kCreateFlags = O_WRONLY | O_CREAT | O_EXCL;
 // For checkpoints, reservations, bucket splits, and the pings of an idle connection.
 constexpr double kBackgroundAllowance = 0.5;
+// Timers start that work, and the lookups that renew cached entries. A slow machine gets the
+// allowance for each such interval.
+constexpr std::chrono::duration<double> kBackgroundInterval(2);
 // CallerFilter inspects each thread once a second.
 constexpr double kProcfsReadCount = 0.01;
 // A create's permission check pings on a kernel whose compiler has inlined lookup_open.
@@ -45,6 +48,7 @@ class CountBudgetTest : public ClusterTest {
 
   void check_counts(const Path& mailbox, const std::vector<CountLimit>& limits) {
     deliver_messages(mailbox);
+    const auto start_time = std::chrono::steady_clock::now();
     std::vector<uint64_t> initial_values;
     initial_values.reserve(limits.size());
     for (const CountLimit& limit : limits) {
@@ -56,7 +60,10 @@ class CountBudgetTest : public ClusterTest {
       const uint64_t total = query_counter(limit.process, limit.counter) - initial_values[index];
       const double count = static_cast<double>(total) / kDeliveryCount;
       fmt::print("{}: {:.2f}\n", limit.counter, count);
-      EXPECT_LE(count, limit.count_per_delivery + kBackgroundAllowance) << limit.counter;
+      const double interval_count =
+          std::max(1.0, (std::chrono::steady_clock::now() - start_time) / kBackgroundInterval);
+      EXPECT_LE(count, limit.count_per_delivery + kBackgroundAllowance * interval_count)
+          << limit.counter;
       EXPECT_TRUE(total != 0 || limit.count_per_delivery == 0) << limit.counter << " is 0";
     }
     EXPECT_EQ(list_names(mailbox / "new").size(), message_count_);

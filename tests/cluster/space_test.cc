@@ -130,36 +130,30 @@ TEST_F(SpaceTest, UnlinkedFileKeepsItsSpaceUntilAnotherNodeClosesIt) {
   expect_all_space_is_usable(0);
 }
 
-// Each close follows the previous file's eviction, so a retry every 500 ms alone needs at least
-// 4.5 s for any 10 files.
+// No shortage asks for these files. The periodic retry would free them too, so the counter tells
+// which of the two did.
 TEST_F(SpaceTest, LastCloseStartsTheEvictionOfAnUnlinkedFile) {
-  using namespace std::chrono_literals;
-  start_small_cluster("32M");
-  // More than the freed inodes and directory pages add up to.
-  const std::string data = generate_data(128 * kKibibyte, 1);
-  std::vector<FileDescriptor> files(60);
+  start_small_cluster("256M");
+  // More than the reservations that statfs omits.
+  constexpr uint64_t kFileBytes = 40 * kMebibyte;
+  std::vector<FileDescriptor> files(4);
   for (size_t index = 0; index < files.size(); ++index) {
-    write_file(get_mount(0) / ("target" + std::to_string(index)), "");
     files[index] = open_file(get_mount(1) / std::to_string(index), O_WRONLY | O_CREAT);
-    ASSERT_EQ(try_write(files[index], data), 0);
-  }
-  const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
-  for (size_t index = 0; index < files.size(); ++index) {
+    ASSERT_EQ(posix_fallocate(files[index].get(), 0, kFileBytes), 0);
     ASSERT_EQ(unlink((get_mount(0) / std::to_string(index)).c_str()), 0);
   }
-  ASSERT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
-  std::this_thread::sleep_for(1s);
-  bool is_prompt = false;
-  std::vector<std::chrono::steady_clock::time_point> start_times;
-  for (size_t index = 0; index < files.size() && !is_prompt; ++index) {
-    start_times.push_back(std::chrono::steady_clock::now());
-    const FileDescriptor target =
-        open_file(get_mount(0) / ("target" + std::to_string(index)), O_WRONLY);
-    files[index] = FileDescriptor();
-    ASSERT_TRUE(wait_until([&] { return try_write(target, data) == 0; }));
-    is_prompt = index >= 9 && std::chrono::steady_clock::now() - start_times[index - 9] < 4400ms;
+  const auto has_file_count = [&](size_t count) {
+    return (initial_free_bytes - std::min(initial_free_bytes, get_free_bytes(get_mount(0)))) /
+               kFileBytes ==
+           count;
+  };
+  ASSERT_TRUE(wait_until([&] { return has_file_count(files.size()); }));
+  EXPECT_EQ(query_counter("node-1", "fuse.evictions_after_close"), 0);
+  while (!files.empty()) {
+    files.pop_back();
+    ASSERT_TRUE(wait_until([&] { return has_file_count(files.size()); }));
   }
-  EXPECT_TRUE(is_prompt);
+  EXPECT_GT(query_counter("node-1", "fuse.evictions_after_close"), 0);
 }
 
 TEST_F(SpaceTest, OrphansAndReservationsOfADeadNodeAreReclaimed) {

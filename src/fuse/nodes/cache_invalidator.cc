@@ -20,6 +20,7 @@ constexpr uint64_t kPinnedRetryCount = 3;
 constexpr int kMaxEvictionIntervalCount = 50;
 
 Counter excess_eviction_count("fuse.excess_node_evictions");
+Counter close_eviction_count("fuse.evictions_after_close");
 
 std::counting_semaphore<> remount_thread_slots(1);
 std::counting_semaphore<> refresh_thread_slots(kMaxMountPointCount);
@@ -107,6 +108,7 @@ bool CacheInvalidator::is_pinned(InodeId inode) const {
 void CacheInvalidator::record_release(const KernelNode& node) {
   retry_counts_.erase(node.inode);
   if (node.open_count == 0 && retried_inodes_.erase(node.inode) != 0) {
+    close_eviction_count.add();
     evict_unlinked_inode(node.inode);
   }
 }
