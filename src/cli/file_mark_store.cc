@@ -38,27 +38,45 @@ Result<HighWaterMark> read_mark_file(const Path& path) {
   return file->mark;
 }
 
-// Returns the highest mark in the files `prefix`*`suffix` of `directory`. Those of `incarnation`
-// take precedence, because the others may be of a restored copy.
-Result<HighWaterMark> find_inherited_mark(const Path& directory, const std::string& prefix,
-                                          const std::string& suffix, uint64_t incarnation) {
-  const auto get_rank = [=](const HighWaterMark& mark) {
-    return std::pair(mark.incarnation == incarnation && mark != HighWaterMark{}, mark);
-  };
-  HighWaterMark mark;
+// A mark's file is named PREFIX-BLOCK_SERVER-ADDRESS-ID, or PREFIX-ID by earlier releases.
+struct MarkName {
+  std::string prefix;
+  std::string block_server;
+  std::string address;
+  std::string id;
+
+  std::string to_string() const { return prefix + block_server + address + id; }
+};
+
+// Returns the highest mark of the server's own address, or else of the files that it may inherit.
+// A mark that shares neither an address nor `incarnation` with this cluster is of a copy.
+Result<HighWaterMark> find_mark(const Path& directory, const MarkName& own_name,
+                                uint64_t incarnation) {
+  HighWaterMark own_mark = TRY(read_mark_file(directory / own_name.to_string()));
+  HighWaterMark inherited_mark;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error);
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    if (const std::string name = entry->path().filename();
-        name.starts_with(prefix) && name.ends_with(suffix)) {
-      const HighWaterMark other_mark = read_mark_file(entry->path()).value_or(HighWaterMark{});
-      mark = std::ranges::max(mark, other_mark, {}, get_rank);
+    const std::string name = entry->path().filename();
+    if (!name.starts_with(own_name.prefix) || !name.ends_with(own_name.id)) {
+      continue;
+    }
+    const HighWaterMark mark = read_mark_file(entry->path()).value_or(HighWaterMark{});
+    if (name.ends_with(own_name.address + own_name.id)) {
+      own_mark = std::max(own_mark, mark);
+    } else if (mark.incarnation == incarnation || name == own_name.prefix + own_name.id ||
+               name.starts_with(own_name.prefix + own_name.block_server)) {
+      inherited_mark = std::max(inherited_mark, mark);
     }
   }
   if (error) {
     return make_system_error(error.value(), fmt::format("cannot list {:?}", directory.string()));
   }
-  return mark;
+  return own_mark != HighWaterMark{} ? own_mark : inherited_mark;
+}
+
+std::string format_address_hash(const Endpoint& address) {
+  return fmt::format("-{:016x}", compute_checksum(as_byte_span(address.to_string()), 0));
 }
 
 // Overwrites an existing file, because the filesystem may be full.
@@ -112,24 +130,22 @@ Task<std::invoke_result_t<Function>> run_on_thread(Function function) {
 
 class FileMarkStore final : public MarkStore {
  public:
-  FileMarkStore(Path directory, uint32_t server_id, const Endpoint& address)
+  FileMarkStore(Path directory, const ClusterConfig& config, uint32_t server_id)
       : directory_(std::move(directory)),
-        id_suffix_(fmt::format("-{}", server_id)),
-        address_hash_(compute_checksum(as_byte_span(address.to_string()), 0)) {}
+        name_{.block_server = format_address_hash(config.block_server),
+              .address = format_address_hash(config.lock_servers[server_id]),
+              .id = fmt::format("-{}", server_id)} {}
 
   Task<Result<HighWaterMark>> load_mark(std::string volume_name, uint64_t incarnation) override {
-    return run_on_thread([path = get_path(volume_name), prefix = get_mark_prefix(volume_name),
-                          suffix = id_suffix_, incarnation] {
-      Result<HighWaterMark> mark = read_mark_file(path);
-      return mark == HighWaterMark{}
-                 ? find_inherited_mark(path.parent_path(), prefix, suffix, incarnation)
-                 : mark;
+    return run_on_thread([directory = directory_, name = get_mark_name(volume_name), incarnation] {
+      return find_mark(directory, name, incarnation);
     });
   }
 
   Task<Status> save_mark(std::string volume_name, HighWaterMark mark) override {
-    return run_on_thread(
-        [path = get_path(volume_name), mark] { return write_mark_file(path, mark); });
+    return run_on_thread([path = directory_ / get_mark_name(volume_name).to_string(), mark] {
+      return write_mark_file(path, mark);
+    });
   }
 
   Task<Result<Bytes>> load_final_heartbeats() override {
@@ -143,29 +159,25 @@ class FileMarkStore final : public MarkStore {
   }
 
  private:
-  static std::string get_mark_prefix(const std::string& volume_name) {
-    return "mark-" + volume_name;
+  MarkName get_mark_name(const std::string& volume_name) const {
+    MarkName name = name_;
+    name.prefix = "mark-" + volume_name;
+    return name;
   }
 
-  Path get_own_path(const std::string& prefix) const {
-    return directory_ / fmt::format("{}-{:016x}{}", prefix, address_hash_, id_suffix_);
-  }
-
-  Path get_heartbeat_path() const { return get_own_path("final-heartbeats"); }
-
-  Path get_path(const std::string& volume_name) const {
-    return get_own_path(get_mark_prefix(volume_name));
+  Path get_heartbeat_path() const {
+    return directory_ / ("final-heartbeats" + name_.address + name_.id);
   }
 
   const Path directory_;
-  const std::string id_suffix_;
-  const uint64_t address_hash_;
+  const MarkName name_;  // Without a prefix.
 };
 
 }  // namespace
 
-Result<std::unique_ptr<MarkStore>> open_file_mark_store(const Path& directory, uint32_t server_id,
-                                                        const Endpoint& address) {
+Result<std::unique_ptr<MarkStore>> open_file_mark_store(const Path& directory,
+                                                        const ClusterConfig& config,
+                                                        uint32_t server_id) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error || faccessat(AT_FDCWD, directory.c_str(), W_OK | X_OK, AT_EACCESS) != 0) {
@@ -175,7 +187,7 @@ Result<std::unique_ptr<MarkStore>> open_file_mark_store(const Path& directory, u
                     "because {:?} is not one",
                     directory.string()));
   }
-  return std::make_unique<FileMarkStore>(directory, server_id, address);
+  return std::make_unique<FileMarkStore>(directory, config, server_id);
 }
 
 Path get_default_mark_directory() {

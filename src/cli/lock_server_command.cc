@@ -30,7 +30,7 @@ Status run_lock_server_command(const Arguments& arguments) {
   const ClusterKey key = TRY(load_cluster_key(settings));
   const std::unique_ptr<MarkStore> mark_store = TRY(open_file_mark_store(
       settings.state_directory.empty() ? get_default_mark_directory() : settings.state_directory,
-      arguments.server_id, settings.cluster.lock_servers[arguments.server_id]));
+      settings.cluster, arguments.server_id));
   return run_as_daemon(settings, MetricsPortOffset::kLockServer, arguments.server_id, [&] {
     raise_server_priority(settings);
     EventLoop loop(key);

@@ -272,6 +272,7 @@ TEST_F(HighWaterMarkTest, MarkOfARestoredCopyDoesNotRefuseTheOriginal) {
   const auto copy_marks = [](const Path& source, const Path& target) {
     run_checked_command({"sh", "-c", R"(cp "$0"/mark-* "$1")", source, target});
   };
+  const auto original_names = list_names(get_directory());
   copy_marks(get_directory(), copy_directory);
   const ProcessResult start = run_command(make_tandemfs_command(
       {"cluster", "up", copy_directory, "--nodes=1", "--lock-servers=1", "--metrics-address=off"}));
@@ -285,6 +286,30 @@ TEST_F(HighWaterMarkTest, MarkOfARestoredCopyDoesNotRefuseTheOriginal) {
   change_lock_server_address();
   restart_processes();
   EXPECT_EQ(read_file(message_path), "body");
+
+  // Bug 925: the server moves to a machine that has only the copy's mark.
+  stop_cluster();
+  remove_state_files("mark-*");
+  copy_marks(copy_directory, get_directory());
+  for (const std::string& name : original_names) {
+    if (name.starts_with("mark-")) {
+      remove_state_files(name);
+    }
+  }
+  restart_processes();
+  EXPECT_EQ(read_file(message_path), "body");
+}
+
+TEST_F(HighWaterMarkTest, EarlierIncarnationIsRefusedAtANewAddress) {
+  start_after_backup(1);
+  stop_cluster();
+  run_on_image({"restore"});
+  restart_processes();
+  stop_cluster();
+  replace_image(backup_path);
+  change_lock_server_address();
+  expect_refused_start();
+  run_on_image({"restore"});
 }
 
 TEST_F(HighWaterMarkTest, OlderImageIsRefusedAtANewAddress) {
