@@ -11,7 +11,8 @@ So a small write of many segments was torn, and another node's append could land
 | --- | --- |
 | The thread, the offset and a comparison of the data (the [first design](bugs/95-torn-vectored-write.md)) | Fails for appends: the next call starts at the same offset, and a buffer that changes was appended twice. The successor of a crashed process had to read the caller's memory again |
 | The registers | Equal for each call of a loop |
-| The thread's count of returned write calls, `syscw` in `/proc/TID/io` (chosen) | Exact. The restart state needs 40 bytes and no data. It does not count the writes of AIO, io_uring or `splice`, so only the five write calls of 64-bit programs use it |
+| The thread's count of returned write calls, `syscw` in `/proc/TID/io` | Equal for each new process with the same ID, which [lost writes](bugs/970-reused-thread-id-drops-write.md) |
+| That count, the thread's start time, the registers and the handle (chosen) | The restart state needs 40 bytes and no data. It does not count the writes of AIO, io_uring or `splice`, so only the five write calls of 64-bit programs use it |
 
 ## A small call of many segments
 

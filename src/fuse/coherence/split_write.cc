@@ -22,15 +22,27 @@ Counter joined_write_count("fuse.joined_write_calls");
 
 ReadyOrTask<> SplitWrite::prepare_write(ByteSpan data) {
   const SplitWriteRecord previous = connection_.get_split_write(node_.id);
-  if (previous.thread_id == write_.thread_id && write_.offset > previous.start_offset &&
-      read_write_call_count(write_.thread_id) == previous.call_number) {
-    record_ = previous;
-    is_written_ = write_.offset + data.size() <= record_.written_end_offset;
-    if (record_.is_append) {
-      write_.append_offset = write_.offset + record_.append_displacement;
-    }
-    return {};
+  if (previous.thread_id == write_.thread_id && write_.offset > previous.start_offset) {
+    return continue_or_begin_call(data, previous);
   }
+  return begin_call(data, previous);
+}
+
+Task<> SplitWrite::continue_or_begin_call(ByteSpan data, SplitWriteRecord previous) {
+  const std::optional<uint64_t> call_id =
+      co_await identify_write_call(write_.thread_id, write_.file.handle);
+  if (call_id != previous.call_number) {
+    co_await begin_call(data, previous);
+    co_return;
+  }
+  record_ = previous;
+  is_written_ = write_.offset + data.size() <= record_.written_end_offset;
+  if (record_.is_append) {
+    write_.append_offset = write_.offset + record_.append_displacement;
+  }
+}
+
+ReadyOrTask<> SplitWrite::begin_call(ByteSpan data, const SplitWriteRecord& previous) {
   if (previous.thread_id != 0) {
     connection_.record_split_write(node_.id, {});
   }
@@ -53,13 +65,15 @@ Task<> SplitWrite::inspect_first_request(ByteSpan data) {
     co_return;
   }
   const std::optional<uint64_t> call_number = read_write_call_count(write_.thread_id);
-  if (!call_number) {
+  const std::optional<uint64_t> call_id =
+      co_await identify_write_call(write_.thread_id, write_.file.handle);
+  if (!call_number || !call_id) {
     co_return;
   }
   record_ = {.thread_id = write_.thread_id,
              .is_append = write_.has_append_flag ? (call->flags & kWriteFlagNoAppend) == 0
                                                  : (call->flags & kWriteFlagAppend) != 0,
-             .call_number = *call_number,
+             .call_number = *call_id,
              .start_offset = write_.offset};
   if (is_small && can_write_whole_call(*call)) {
     call_data_ = co_await read_write_call_data(write_.thread_id, *call, kMaxAtomicWriteBytes);

@@ -8,7 +8,8 @@
 // - A later request of a longer append must start where the previous one ended.
 //
 // The call holds i_rwsem throughout, so one SplitWriteRecord for each kernel inode suffices. It is
-// stored before the first request's change, so the next process continues the call.
+// stored before the first request's change, so the next process continues the call. No request
+// shows the end of a call, so the record outlives it, and only identify_write_call may match it.
 
 #include "fuse/coherence/direct_write.h"
 #include "fuse/process/write_call.h"
@@ -31,6 +32,8 @@ class SplitWrite {
   void record_result(const WriteResult& result);
 
  private:
+  Task<> continue_or_begin_call(ByteSpan data, SplitWriteRecord previous);
+  ReadyOrTask<> begin_call(ByteSpan data, const SplitWriteRecord& previous);
   bool needs_inspection(size_t byte_count) const;
   Task<> inspect_first_request(ByteSpan data);
   bool can_write_whole_call(const WriteCall& call) const;

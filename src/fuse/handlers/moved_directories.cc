@@ -7,6 +7,7 @@
 #include "fuse/nodes/node_opener.h"
 #include "fuse/process/kernel_stack.h"
 #include "fuse/process/mount_table.h"
+#include "fuse/process/procfs_process.h"
 #include "fuse/process/thread_files.h"
 
 namespace tandemfs {
@@ -89,7 +90,7 @@ ReadyOrTask<Status> MovedDirectories::check_directory_node(pid_t thread_id, Node
     context_.nodes.end_dentry_move(node, thread_id);
   }
   if (const DeferredError error = context_.rename_guard.take_deferred_error(thread_id);
-      error.directory == node) {
+      error.directory == node && error.thread_start_ticks == read_start_ticks(thread_id)) {
     return raise_deferred_error(error);
   }
   return Status();
@@ -224,6 +225,7 @@ Task<bool> MovedDirectories::reply_and_defer_error(Request& request, EntryName e
     co_return false;
   }
   deferred_error_count.add();
+  error.thread_start_ticks = read_start_ticks(thread_id);
   context_.rename_guard.defer_error(thread_id, error);
   reply_with_known_node(context_, request, id, *attributes);
   co_return true;

@@ -55,6 +55,8 @@ struct CallState {
   struct DeferredError {
     NodeId directory = 0;
     int code = 0;
+    // A thread that is killed sends no GETATTR, and a later one can reuse its ID.
+    uint64_t thread_start_ticks = 0;
   };
 
   Lookup current;

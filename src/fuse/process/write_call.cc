@@ -1,5 +1,6 @@
 #include "fuse/process/write_call.h"
 
+#include <fmt/format.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -7,7 +8,9 @@
 #include <climits>
 #include <functional>
 
+#include "base/checksum.h"
 #include "fuse/process/blocking_call.h"
+#include "fuse/process/procfs_process.h"
 #include "fuse/process/thread_files.h"
 
 namespace tandemfs {
@@ -82,6 +85,17 @@ std::optional<uint64_t> read_write_call_count(pid_t thread_id) {
   return index == std::string::npos
              ? std::nullopt
              : std::optional<uint64_t>(std::strtoull(&text[index + kKey.size()], nullptr, 10));
+}
+
+Task<std::optional<uint64_t>> identify_write_call(pid_t thread_id, uint64_t handle) {
+  const std::string registers = co_await wait_for_system_call_text(thread_id);
+  const uint64_t start_ticks = read_start_ticks(thread_id);
+  const std::optional<uint64_t> call_count = read_write_call_count(thread_id);
+  if (registers.empty() || start_ticks == 0 || !call_count) {
+    co_return std::nullopt;
+  }
+  const std::string text = fmt::format("{} {} {}", start_ticks, *call_count, registers);
+  co_return compute_checksum(as_byte_span(text), handle);
 }
 
 Task<Bytes> read_write_call_data(pid_t thread_id, WriteCall call, uint64_t max_bytes) {

@@ -23,8 +23,13 @@ struct WriteCall {
 // Evaluates to nullopt for any other call.
 Task<std::optional<WriteCall>> inspect_write_call(pid_t thread_id);
 
-// The number of such calls that have returned, which identifies the one in progress.
+// The number of such calls that the thread has finished.
 std::optional<uint64_t> read_write_call_count(pid_t thread_id);
+
+// Returns a hash that identifies the call in progress, which writes through the FUSE file `handle`.
+// The thread ID and that count do not: a new thread can reuse the ID, and so does one that replaces
+// its group's leader by execve. The first has another start time, and the second other registers.
+Task<std::optional<uint64_t>> identify_write_call(pid_t thread_id, uint64_t handle);
 
 // Returns the data of a vectored write, or none if it is unreadable or exceeds `max_bytes`.
 Task<Bytes> read_write_call_data(pid_t thread_id, WriteCall call, uint64_t max_bytes);
