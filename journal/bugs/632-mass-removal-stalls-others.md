@@ -25,8 +25,8 @@
 **Cost.** While one node changes a large directory with several callers that wait, and for up to 0.8 s afterwards, a `stat` of it needs a query, as with several nodes.
 Buckets that become empty in that time merge at a later listing or at `rmdir`, and not at once.
 
-**What remains.** With 32,000 removals in flight, the locks exceed the node's cache of 16,384, and the orphan table and the journal fill. The other node then waits for that journal.
-A bound on the operations that a node runs at once would end this.
+With 32,000 removals in flight, the locks still exceeded the node's cache of 16,384, and the orphan table and the journal filled. [634](634-memory-grows-with-callers.md) now bounds the operations in progress.
+On a later day the script's slowest create was 0.1 s with that bound and below 0.1 s without it, so the 1.7 s did not repeat. The node took 192 MiB instead of 297.
 
 **Rejected on paper.** Reading the inode before the root is locked costs each uncontended removal an upgrade, and each kind of change would need its own first pass.
 A limit of the number of turns would cut short a batch that needs only microseconds for each.

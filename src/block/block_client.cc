@@ -328,6 +328,12 @@ class NbdClient final : public BlockClient {
       const ByteSpan reply_bytes = CO_TRY(stream_->take_input(sizeof(nbd::Reply)));
       const nbd::Reply reply = *nbd::decode_struct<nbd::Reply>(reply_bytes);
       has_received_ = true;
+      if (reply.magic == nbd::kReplyMagic && reply.cookie == nbd::kKeepaliveCookie) {
+        if (reply.error != nbd::kSuccess) {
+          CO_TRY(classify_error({.command = nbd::kPing}, reply.error));
+        }
+        continue;
+      }
       if (has_failed() || reply.magic != nbd::kReplyMagic || reply.cookie > kPingCookie ||
           !sent_requests_[reply.cookie].request) {
         co_return make_error(EPROTO, fmt::format("malformed reply: magic {:#x}, cookie {}",

@@ -67,7 +67,7 @@ Task<> BlockServer::serve_connection(std::unique_ptr<Stream> stream, BlockDevice
   }
 
   ServerSession session(*stream, device, registry_, fence_store_, confirmer, settings_.write_hold,
-                        settings_.flush_latency, **features);
+                        settings_.flush_latency, **features, buffer_budget_);
   co_await session.serve_requests();
 }
 

@@ -3,6 +3,7 @@
 // The block server's protocol logic: NBD with registration, fencing and compare-and-write, over
 // any Stream and BlockDevice. See docs/block-protocol.md.
 
+#include "base/shared_budget.h"
 #include "block/fence_store.h"
 #include "block/ownership_confirmer.h"
 #include "block/write_registry.h"
@@ -53,6 +54,10 @@ class BlockServer {
                           HandshakeLimiter& limiter, OwnershipConfirmer* confirmer);
 
  private:
+  // For the payloads of requests in progress, and of replies in send buffers.
+  static constexpr int64_t kSharedBufferBytes = 256 * kMebibyte;
+  static constexpr int64_t kGuaranteedBufferBytes = 512 * kKibibyte;  // For each connection.
+
   BlockServer(BlockDevice& device, const FenceStore& fence_store, uint64_t boot_id,
               BlockServerSettings settings)
       : device_(device),
@@ -64,6 +69,7 @@ class BlockServer {
   const FenceStore& fence_store_;
   const BlockServerSettings settings_;
   WriteRegistry registry_;
+  SharedBudget buffer_budget_{kSharedBufferBytes, kGuaranteedBufferBytes};
   HandshakeLimiter handshake_limiter_{kMaxPendingHandshakeCount};
   std::atomic<uint32_t> connection_count_ = 0;
 };

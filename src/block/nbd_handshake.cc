@@ -165,6 +165,9 @@ class ServerHandshake {
       send_reply(kReplyErrorUnknownExport, as_byte_span("the export name must be empty"));
       return false;
     }
+    while (const auto info_type = reader.read_struct<Big16>()) {
+      features_.accepts_keepalives |= *info_type == kInfoKeepalive;
+    }
     send_reply(kReplyInfo, get_struct_bytes(ExportInfo{.description = get_description()}));
     send_reply(kReplyInfo, get_struct_bytes(BlockSizeInfo()));
     send_reply(kReplyAck);
@@ -242,8 +245,11 @@ Task<Result<Export>> negotiate_as_client(Stream& stream) {
   }
   const auto program_version = decode_struct<ProgramVersion>(replies[1]).value_or(ProgramVersion());
 
-  constexpr std::array<uint8_t, 6> kEmptyNameAndNoInfoRequests{};
-  replies = CO_TRY(co_await request_option(stream, kOptionGo, kEmptyNameAndNoInfoRequests));
+  Bytes selection;
+  append_struct(selection, Big32(0));  // The length of the export's name.
+  append_struct(selection, Big16(1));  // The count of information requests.
+  append_struct(selection, Big16(kInfoKeepalive));
+  replies = CO_TRY(co_await request_option(stream, kOptionGo, selection));
   for (const Bytes& reply : replies) {
     if (const auto info = decode_struct<ExportInfo>(reply); info && info->type == kInfoExport) {
       co_return Export{.size = info->description.size,

@@ -26,6 +26,9 @@ inline constexpr uint32_t kMaxOptionBytes = 8 * kKibibyte;  // An export name ha
 // its pings are answered while the disk stalls.
 inline constexpr uint32_t kMaxRequestsInFlight = 1024;
 inline constexpr uint64_t kMaxBytesInFlight = 2 * BlockDevice::kMaxTransferBytes;
+// The server also stops reading while its buffers are short. It then sends keepalives: replies with
+// this cookie, each of which means what the reply to a ping does.
+inline constexpr uint64_t kKeepaliveCookie = UINT64_MAX;
 
 inline constexpr uint16_t kHandshakeFixedNewstyle = 1 << 0;
 inline constexpr uint16_t kHandshakeNoZeroes = 1 << 1;
@@ -69,7 +72,11 @@ enum OptionReplyType : uint32_t {
   kReplyErrorUnknownExport = 0x80000006,
 };
 
-enum InfoType : uint16_t { kInfoExport = 0, kInfoBlockSize = 3 };
+enum InfoType : uint16_t {
+  kInfoExport = 0,
+  kInfoBlockSize = 3,
+  kInfoKeepalive = 0x7401,  // Extension: a client that requests it accepts keepalives.
+};
 
 enum Command : uint16_t {
   kRead = 0,
@@ -170,7 +177,7 @@ struct Request {
     return command == kRead ? length.value() : 0;
   }
   // What the request counts against kMaxBytesInFlight.
-  uint64_t get_transfer_bytes() const { return has_payload() ? length.value() : get_reply_bytes(); }
+  uint32_t get_transfer_bytes() const { return has_payload() ? length.value() : get_reply_bytes(); }
 };
 
 struct Reply {
@@ -179,10 +186,11 @@ struct Reply {
   Big64 cookie = 0;
 };
 
-// What a standard client has asked for in the handshake.
+// What a client has asked for in the handshake.
 struct ClientFeatures {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  bool accepts_keepalives = false;
 };
 
 inline constexpr std::string_view kAllocationContextName = "base:allocation";

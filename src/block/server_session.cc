@@ -22,12 +22,16 @@ Counter fence_counter("block.server.fences");
 Counter fenced_write_counter("block.server.fenced_writes");
 Counter malformed_request_counter("block.server.malformed_requests");
 Counter throttled_request_counter("block.server.throttled_requests");
+Counter buffer_wait_counter("block.server.buffer_waits");
 LatencyHistogram read_latency("block.server.request", "read");
 LatencyHistogram write_latency("block.server.request", "write");
 LatencyHistogram durable_latency("block.server.request", "durable_write_or_flush");
 LatencyHistogram trim_latency("block.server.request", "trim");
 
 constexpr Duration kOwnershipPollInterval = std::chrono::milliseconds(5);
+constexpr Duration kKeepaliveInterval = std::chrono::milliseconds(25);
+// Replies count against the buffer budget until the send buffer has at most this size.
+constexpr size_t kMaxUncountedSendBytes = 256 * kKibibyte;
 // Of a reply to a block status request. The client asks again for the rest.
 constexpr size_t kMaxExtentCount = 16384;
 
@@ -90,7 +94,7 @@ Task<Status> ServerSession::receive_requests() {
   while (true) {
     co_await stream_.wait_for_send_buffer(nbd::kMaxBytesInFlight + kMebibyte);
     const nbd::Request request = CO_TRY(co_await nbd::receive_struct<nbd::Request>(stream_));
-    const uint64_t transfer_bytes = request.get_transfer_bytes();
+    const uint32_t transfer_bytes = request.get_transfer_bytes();
     if (request.magic != nbd::kRequestMagic || transfer_bytes > BlockDevice::kMaxTransferBytes) {
       co_return make_error(
           EPROTO,
@@ -105,10 +109,13 @@ Task<Status> ServerSession::receive_requests() {
       send_reply(request, get_error_code(check_not_fenced(registration_)));
       continue;
     }
-    while (requests_in_flight_ == nbd::kMaxRequestsInFlight ||
+    while (requests_in_flight_ >= nbd::kMaxRequestsInFlight ||
            bytes_in_flight_ + transfer_bytes > nbd::kMaxBytesInFlight) {
       throttled_request_counter.add();
       co_await capacity_waiters_.wait();
+    }
+    if (!buffer_share_.try_acquire(transfer_bytes)) {
+      co_await wait_for_buffer(transfer_bytes);
     }
     Bytes payload;
     if (request.has_payload()) {
@@ -116,18 +123,36 @@ Task<Status> ServerSession::receive_requests() {
     }
     if (request.command == nbd::kRegister) {
       send_reply(request, get_error_code(register_writer(payload)));
+      buffer_share_.release(transfer_bytes);
       continue;
     }
     // A connection that fences its own slot gives up its registration, so it can take the next.
     if (request.command == nbd::kFence && registration_ && registration_->slot == request.offset) {
       registration_.reset();
     }
-    ++requests_in_flight_;
-    durable_requests_in_flight_ += needs_durability(request) ? 1 : 0;
-    bytes_in_flight_ += transfer_bytes;
-    operations_.spawn_inline(
-        run_operation({request, std::move(payload), registration_, stream_.get_arrival_time()}));
+    start_operation({request, std::move(payload), registration_, stream_.get_arrival_time()});
   }
+}
+
+// The wait ends, because it depends only on requests of this connection that are in progress. The
+// client's pings stay unread meanwhile, so the session answers pings of its own.
+Task<> ServerSession::wait_for_buffer(uint32_t byte_count) {
+  buffer_wait_counter.add();
+  while (!buffer_share_.try_acquire(byte_count)) {
+    if (!co_await capacity_waiters_.wait_for(kKeepaliveInterval) && features_.accepts_keepalives &&
+        !std::exchange(is_keepalive_in_flight_, true)) {
+      start_operation({.request = {.command = nbd::kPing, .cookie = nbd::kKeepaliveCookie},
+                       .registration = registration_,
+                       .arrival_time = get_time()});
+    }
+  }
+}
+
+void ServerSession::start_operation(Operation operation) {
+  ++requests_in_flight_;
+  durable_requests_in_flight_ += needs_durability(operation.request) ? 1 : 0;
+  bytes_in_flight_ += operation.request.get_transfer_bytes();
+  operations_.spawn_inline(run_operation(std::move(operation)));
 }
 
 Task<> ServerSession::run_operation(Operation operation) {
@@ -167,7 +192,20 @@ Task<> ServerSession::run_operation(Operation operation) {
     send_reply(operation.request, get_error_code(result), result ? *result : ByteSpan());
   }
   --requests_in_flight_;
-  bytes_in_flight_ -= operation.request.get_transfer_bytes();
+  const uint32_t transfer_bytes = operation.request.get_transfer_bytes();
+  bytes_in_flight_ -= transfer_bytes;
+  is_keepalive_in_flight_ &= operation.request.cookie != nbd::kKeepaliveCookie;
+  if (operation.request.command != nbd::kRead || transfer_bytes == 0) {
+    buffer_share_.release(transfer_bytes);
+  } else if (std::exchange(unsent_reply_bytes_, unsent_reply_bytes_ + transfer_bytes) == 0) {
+    operations_.spawn_inline(release_sent_replies());
+  }
+  capacity_waiters_.notify_all();
+}
+
+Task<> ServerSession::release_sent_replies() {
+  co_await stream_.wait_for_send_buffer(kMaxUncountedSendBytes);
+  buffer_share_.release(std::exchange(unsent_reply_bytes_, 0));
   capacity_waiters_.notify_all();
 }
 

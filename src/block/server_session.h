@@ -7,6 +7,7 @@
 // OwnershipConfirmer. A request is never cancelled when its connection closes, so the WriteRegistry
 // holds each write for as long as it can still change the device.
 
+#include "base/shared_budget.h"
 #include "block/fence_store.h"
 #include "block/nbd_protocol.h"
 #include "block/ownership_confirmer.h"
@@ -21,7 +22,7 @@ class ServerSession {
  public:
   ServerSession(Stream& stream, BlockDevice& device, WriteRegistry& registry,
                 const FenceStore& fence_store, OwnershipConfirmer* confirmer, WriteHold* write_hold,
-                Duration flush_latency, nbd::ClientFeatures features)
+                Duration flush_latency, nbd::ClientFeatures features, SharedBudget& buffer_budget)
       : stream_(stream),
         device_(device),
         registry_(registry),
@@ -29,7 +30,8 @@ class ServerSession {
         confirmer_(confirmer),
         write_hold_(write_hold),
         flush_latency_(flush_latency),
-        features_(features) {}
+        features_(features),
+        buffer_share_(buffer_budget) {}
 
   // Returns when the connection has closed and its requests have completed.
   Task<> serve_requests();
@@ -45,7 +47,10 @@ class ServerSession {
   };
 
   Task<Status> receive_requests();
+  Task<> wait_for_buffer(uint32_t byte_count);
+  void start_operation(Operation operation);
   Task<> run_operation(Operation operation);
+  Task<> release_sent_replies();
   // These return the payload of the reply.
   Task<Result<Bytes>> execute(const Operation& operation);
   Task<Result<Bytes>> read(const Operation& operation);
@@ -77,6 +82,9 @@ class ServerSession {
   uint32_t requests_in_flight_ = 0;
   uint32_t durable_requests_in_flight_ = 0;
   uint64_t bytes_in_flight_ = 0;
+  SharedBudget::Share buffer_share_;  // Holds bytes_in_flight_ + unsent_reply_bytes_.
+  int64_t unsent_reply_bytes_ = 0;
+  bool is_keepalive_in_flight_ = false;
   WaitQueue lazy_reply_waiters_;  // For the next reply to a durable request.
   WaitQueue capacity_waiters_;
   TaskScope operations_;

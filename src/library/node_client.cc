@@ -224,7 +224,7 @@ void create_copy_lock(NodeConnection& node) {
 void send_operations(const NodeConnection& node, Operations operations) {
   const std::optional<uint32_t> umask =
       node.control ? select_umask(node, operations) : std::nullopt;
-  // Each repetition follows a restart of the node, in which another operation has finished.
+  // A node asks for the repetition of an operation only if another one has finished.
   while (true) {
     Request request(node);
     for (Operation& operation : operations) {

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <boost/scope_exit.hpp>
 #include <map>
+#include <thread>
 
 #include "cluster/capabilities.h"
 #include "cluster/local_cluster.h"
@@ -254,6 +255,41 @@ TEST_F(LibraryTest, ResultsEqualThoseOnAnotherFilesystem) {
   EXPECT_EQ(describe_tree(remote / "tree"), describe_tree(other_filesystem));
   EXPECT_EQ(read_file(remote / "tree/open/symlink"), "second");
   EXPECT_GT(query_counter("node-0", "fuse.batch_operations"), 100);
+}
+
+// A put that runs twice fails with EEXIST. The pause stands for a disk that is slower than the
+// callers.
+TEST_F(LibraryTest, NodeBoundsTheOperationsInProgressOfAllCallers) {
+  constexpr size_t kThreadCount = 80;
+  constexpr size_t kBatchSize = kMaxBatchRequestOperationCount;
+  const auto count_operations = [&](const std::string& prefix) {
+    return query_counter("node-0", "fuse." + prefix + "batch_operations");
+  };
+  std::vector<Channel> channels;
+  std::generate_n(std::back_inserter(channels), kThreadCount, [&] { return open_channel(local); });
+  pause_process("block");
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
+  for (size_t thread = 0; thread < kThreadCount; ++thread) {
+    threads.emplace_back([&, thread] {
+      const std::string body;
+      std::vector<std::string> names(kBatchSize);
+      std::vector<tandemfs_operation> operations;
+      for (size_t index = 0; index < kBatchSize; ++index) {
+        names[index] = fmt::format("{}.{}", thread, index);
+        operations.push_back(make_put(names[index], body));
+        operations.back().flags = TANDEMFS_NOREPLACE;
+      }
+      EXPECT_THAT(run_batch(channels[thread], operations), Each(0));
+    });
+  }
+  EXPECT_TRUE(wait_until([&] {
+    return count_operations("") + count_operations("deferred_") >= kThreadCount * kBatchSize;
+  }));
+  EXPECT_LE(count_operations(""), kThreadCount * kBatchSize / 2);
+  signal_process("block", SIGCONT);
+  threads.clear();
+  EXPECT_EQ(list_names(remote).size(), kThreadCount * kBatchSize);
 }
 
 TEST_F(LibraryTest, BatchHasAResultForEachOperation) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/counter.h"
+#include "base/shared_budget.h"
 #include "fuse/handlers/control_caller.h"
 #include "fuse/process/caller_memory.h"
 #include "fuse/process/thread_files.h"
@@ -20,7 +21,12 @@ constexpr Duration kStoppingTransferTimeout = std::chrono::seconds(5);
 
 Counter operation_count("fuse.batch_operations");
 Counter declined_operation_count("fuse.declined_batch_operations");
+Counter deferred_operation_count("fuse.deferred_batch_operations");
 Counter interrupted_batch_count("fuse.batches_found_committed_after_restart");
+
+// The operations in progress of all mounts, each of which takes about 7 kB. The library sends the
+// excess again, so it waits in the caller's memory, and holds no lock, claim or restart record.
+constinit SharedBudget operation_budget(/*capacity=*/4096, /*guaranteed_amount=*/4);
 
 Status decline_operation() {
   declined_operation_count.add();
@@ -35,12 +41,16 @@ Task<> close_after_stop(MountContext& context, TaskScope& transfer_scope) {
   transfer_scope.close();
 }
 
-Bytes encode_reply(const auto& results) {
+// `deferred_count` operations follow those of `results`.
+Bytes encode_reply(const auto& results, size_t deferred_count = 0) {
   Bytes reply;
-  reply.reserve(sizeof(fuse_ioctl_out) + results.size() * sizeof(BatchResult));
+  reply.reserve(sizeof(fuse_ioctl_out) + (results.size() + deferred_count) * sizeof(BatchResult));
   append_struct(reply, fuse_ioctl_out{});
   for (const BatchResult& result : results) {
     append_struct(reply, result);
+  }
+  for (size_t index = 0; index < deferred_count; ++index) {
+    append_struct(reply, BatchResult{.error = BatchResult::kNeedsRepetition});
   }
   return reply;
 }
@@ -84,8 +94,12 @@ class Batch : boost::noncopyable {
         umask_(batch.umask),
         caller_(context, request) {
     for (const BatchOperation& operation : batch.operations) {
+      if (!budget_share_.try_acquire(1)) {
+        break;
+      }
       items_.push_back({{.error = BatchResult::kNeedsRepetition}, &operation});
     }
+    deferred_count_ = batch.operations.size() - items_.size();
   }
 
   // The restart records last until after the reply.
@@ -102,6 +116,7 @@ class Batch : boost::noncopyable {
 
   Task<Status> run_operations(uint64_t max_file_bytes) {
     operation_count.add(items_.size());
+    deferred_operation_count.add(deferred_count_);
     admit_operations(max_file_bytes);
     if (std::ranges::any_of(items_, &Item::is_get)) {
       co_await open_files();
@@ -118,7 +133,7 @@ class Batch : boost::noncopyable {
     } else {
       co_await run_items();
     }
-    co_return request_.reply(encode_reply(items_));
+    co_return request_.reply(encode_reply(items_, deferred_count_));
   }
 
  private:
@@ -363,7 +378,9 @@ class Batch : boost::noncopyable {
   const InodeId directory_;
   const uint32_t umask_;
   ControlCaller caller_;
+  SharedBudget::Share budget_share_{operation_budget};
   boost::container::small_vector<Item, 1> items_;
+  size_t deferred_count_ = 0;
   std::unique_ptr<CallerMemory> memory_;
 };
 

@@ -72,7 +72,7 @@ struct BatchXattrHeader {
 struct BatchResult {
   // The values of `error` other than 0 and an errno. The operation has had no effect.
   static constexpr int32_t kNeedsSystemCalls = -1;
-  static constexpr int32_t kNeedsRepetition = -2;  // The node has restarted.
+  static constexpr int32_t kNeedsRepetition = -2;  // The node has restarted, or is busy.
 
   int32_t error = 0;
   uint32_t padding = 0;
