@@ -316,7 +316,12 @@ Status File::write_ranges(std::span<RangeWrite> writes) {
 }
 
 Status File::write_ranges_durably(std::span<RangeWrite> writes) {
-  return run_sync([&] { return write_ranges(writes).and_then([this] { return sync_data(); }); });
+  Status status = write_ranges(writes);
+  // A write that finds no space reports that itself, and has lost no other.
+  if (!status && (status.error().code == ENOSPC || status.error().code == EDQUOT)) {
+    return status;
+  }
+  return run_sync([&] { return status.and_then([this] { return sync_data(); }); });
 }
 
 Status File::sync() {

@@ -79,6 +79,7 @@ class File {
   // Attempts every one of these kVolatile writes, and sets is_written on those that succeed.
   Status write_ranges(std::span<RangeWrite> writes);
   // Makes all of these writes durable with one flush. A crash may leave any of their sectors.
+  // After ENOSPC or EDQUOT it may be repeated. Any other error counts as a failed sync.
   Status write_ranges_durably(std::span<RangeWrite> writes);
   // Returns false, and does nothing, if the file cannot deallocate.
   virtual Result<bool> discard(uint64_t offset, uint64_t length) = 0;

@@ -153,6 +153,9 @@ bool LogWriter::try_append_batch(const WriteBatch& batch) {
 }
 
 Status LogWriter::commit() {
+  if (pending_group_bytes_ != 0) {
+    TRY(write_pending_group());
+  }
   LogGroupHeader header{.position = head_position_};
   {
     const std::lock_guard lock(buffer_mutex_);
@@ -175,10 +178,15 @@ Status LogWriter::commit() {
   if (layout_.has_parity()) {
     add_parity_write(header.position, group);
   }
+  pending_group_bytes_ = group.size();
+  return write_pending_group();
+}
+
+Status LogWriter::write_pending_group() {
   TRY(log_.write_ranges_durably(pending_writes_));
-  logged_byte_counter.add(group.size());
+  logged_byte_counter.add(pending_group_bytes_);
   inject_delay();
-  head_position_ = header.position + group.size();
+  head_position_ += std::exchange(pending_group_bytes_, 0);
   if (layout_.has_parity()) {
     return {};
   }
@@ -266,7 +274,8 @@ Status LogWriter::write_header() {
 Status LogWriter::write_header_block() {
   copy_bytes(get_struct_bytes(make_commit_record(ring_.log_id, head_position_)),
              header_block_->data() + kLogCommitRecordOffset);
-  return log_.write(0, *header_block_, Durability::kDurable);
+  std::array writes = {RangeWrite{0, *header_block_}};
+  return log_.write_ranges_durably(writes);
 }
 
 }  // namespace tandemfs

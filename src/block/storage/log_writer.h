@@ -41,7 +41,8 @@ class LogWriter {
   bool try_append(std::span<const Record> records, bool may_use_reserve = false);
   bool try_append_batch(const WriteBatch& batch);
 
-  // Makes the appended records durable, with one flush if the log has parity slots.
+  // Makes the appended records durable, with one flush if the log has parity slots. A group for
+  // which the storage has no space is written first by the next call.
   Status commit();
 
   Status sync_image();
@@ -87,6 +88,7 @@ class LogWriter {
   // These add to pending_writes_.
   void add_ring_writes(uint64_t position, ByteSpan bytes);
   void add_parity_write(uint64_t position, ByteSpan group);
+  Status write_pending_group();
   Status attach_image();
   Status attach_existing_log(uint64_t tail_position, uint64_t head_position);
   // Durably writes header_block_ with the current head position. Requires header_block_mutex_.
@@ -111,6 +113,7 @@ class LogWriter {
   uint64_t next_slot_index_ = 0;
   uint64_t attached_run_id_ = 0;
   std::vector<RangeWrite> pending_writes_;
+  uint64_t pending_group_bytes_ = 0;  // Of the group in pending_writes_, until it is durable.
 
   AdaptiveMutex buffer_mutex_;  // Guards the changes of the next three members.
   std::unique_ptr<GroupBuffer> open_buffer_ = std::make_unique<GroupBuffer>();

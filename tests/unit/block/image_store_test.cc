@@ -613,6 +613,85 @@ TEST_F(ImageStoreTest, UnwritableBlockStaysInTheLogAndFailsNoWrite) {
   EXPECT_EQ(recover_without_unsynced_writes().back(), 1);
 }
 
+// Bug 926. Thin or copy-on-write storage needs space for a write to the ring or to the header.
+TEST_F(ImageStoreTest, LogWithoutSpaceFailsCommitsOnlyUntilSpaceIsFreed) {
+  open_store();
+  Bytes expected(kImageBytes - kDataOffset);
+  uint8_t value = 0;
+  const auto write_sector = [&] {
+    ++value;
+    const std::span sector = std::span(expected).subspan(value * kBlockBytes, kSectorBytes);
+    std::ranges::fill(sector, value);
+    return write(kDataOffset + value * kBlockBytes, sector);
+  };
+  // With the first limit, the parity slot of a commit is written and its group is not.
+  for (const uint64_t allocated_bytes : {get_ring_offset(0), uint64_t{0}}) {
+    ASSERT_TRUE(write_sector() && commit());
+    log.set_allocated_bytes(allocated_bytes);
+    for (int count = 0; count < 3; ++count) {
+      ASSERT_TRUE(write_sector());
+      EXPECT_EQ(get_error_code(commit()), ENOSPC);
+      EXPECT_EQ(recover_without_unsynced_writes()[kDataOffset + (value - count - 1) * kBlockBytes],
+                value - count - 1);
+    }
+    ASSERT_TRUE(store->check_no_sync_failed());
+    log.set_allocated_bytes(UINT64_MAX);
+    ASSERT_TRUE(commit());
+    EXPECT_TRUE(std::ranges::equal(ByteSpan(recover_without_unsynced_writes()).subspan(kDataOffset),
+                                   expected));
+  }
+}
+
+TEST_F(ImageStoreTest, LogHeaderWithoutSpaceFailsCheckpointsOnlyUntilSpaceIsFreed) {
+  open_store();
+  // The header is the only part of the log that the checkpointer's thread writes.
+  std::atomic<int> failure_count = 0;
+  set_request_hook([&](const File& file, bool is_sync) -> Status {
+    std::array<char, 16> thread_name{};
+    pthread_getname_np(pthread_self(), thread_name.data(), thread_name.size());
+    if (&file != &log || is_sync || std::string_view(thread_name.data()) != "block-writeback") {
+      return {};
+    }
+    ++failure_count;
+    return make_error(ENOSPC);
+  });
+  uint8_t last_value = 0;
+  ASSERT_TRUE(wait_until([&] {
+    const Status status = write(kMebibyte, Bytes(kMebibyte, ++last_value));
+    EXPECT_TRUE(status || status.error().code == ENOSPC);
+    return failure_count >= 2;
+  }));
+  ASSERT_TRUE(commit());
+  EXPECT_TRUE(is_visible_content_durable());
+  set_request_hook({});
+  for (uint64_t value = 1; value <= 2 * kMinLogBytes / kMebibyte; ++value) {
+    ASSERT_TRUE(wait_until([&] { return write(kMebibyte, Bytes(kMebibyte, value)) && commit(); }));
+  }
+  EXPECT_TRUE(is_visible_content_durable());
+}
+
+// Bug 928. A standby judges a device by the view record that is in place, without the log.
+TEST_F(ImageStoreTest, ReplayBeyondTheCacheWritesNoEarlierViewRecordInPlace) {
+  constexpr uint64_t kOffset = kBlockBytes;
+  open_store();
+  Bytes image_content = image.get_visible_content();
+  ASSERT_TRUE(write(kOffset, Bytes(kBlockBytes, 1)));
+  ASSERT_TRUE(write(kMebibyte, Bytes(kMebibyte * 5 / 4, 1)));
+  ASSERT_TRUE(write(kOffset, Bytes(kBlockBytes, 2)) && commit());
+  image_content[kOffset] = 2;
+  LossyDisk new_disk;
+  LossyFile new_image(new_disk, "image", std::move(image_content));
+  LossyFile new_log(new_disk, "log", log.get_visible_content());
+  new_disk.on_request = [&](const File&, bool) {
+    uint8_t value = 0;
+    EXPECT_TRUE(new_image.read(kOffset, std::span(&value, 1)));
+    EXPECT_EQ(value, 2);
+    return Status();
+  };
+  ASSERT_TRUE(replay_log(new_log, new_image, /*cache_bytes=*/kMebibyte));
+  EXPECT_EQ(new_image.get_visible_content()[kOffset + 1], 2);
+}
+
 TEST_F(ImageStoreTest, UnwritableBlockKeepsNoAdjacentBlockInTheLog) {
   open_store();
   image.set_unwritable_offset(kMebibyte + kBlockBytes);
