@@ -91,12 +91,12 @@ Result<int> run_mount_command(const Arguments& arguments) {
                        fuse_options, link);
     }));
   };
-  const auto check_reload = [&](const ConfigurationCopy& previous_copy, uint64_t volume_id) {
+  const auto check_reload = [&](const ConfigurationCopy& previous_copy, const DurableView& view) {
     // If this program cannot parse the previous text, every address counts as changed.
     const Settings previous =
         parse_settings(arguments.sources, previous_copy.config_text).value_or(Settings());
     return check_reloaded_cluster({previous.cluster, ClusterKey{previous_copy.key}},
-                                  {settings.cluster, key}, volume_id);
+                                  {settings.cluster, key}, view);
   };
   return run_supervisor({.mount_points = fuse_options.mount_points,
                          .pid_path = arguments.pid_path,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "block/block_client.h"
+#include "format/incarnation.h"
 #include "journal/replay.h"
 #include "lock/status.h"
 #include "net/event_loop.h"
@@ -14,19 +15,27 @@ constexpr Duration kQueryTimeout = std::chrono::seconds(3);
 
 // Returns the boot id of the block server.
 Task<Result<uint64_t>> check_block_server(Network& network, const ClusterConfig& config,
-                                          uint64_t volume_id) {
+                                          const DurableView& view) {
   const std::unique_ptr<BlockClient> device = CO_TRY(
       co_await BlockClient::connect_to_owner(network, config.list_block_servers(), kQueryTimeout));
-  if (CO_TRY(co_await read_superblock(*device)).volume_id != volume_id) {
+  const Superblock superblock = CO_TRY(co_await read_superblock(*device));
+  if (superblock.volume_id != view.volume_id) {
     co_return make_error(ENXIO, fmt::format("the block server at {} serves another volume",
                                             device->get_endpoint().to_string()));
+  }
+  const Bytes sector = CO_TRY(co_await device->read(kIncarnationOffset, kSectorBytes));
+  if (decode_incarnation(superblock, sector) != view.incarnation) {
+    co_return make_error(
+        ENXIO, fmt::format("the block server at {} serves another incarnation of the volume, such "
+                           "as a restored copy",
+                           device->get_endpoint().to_string()));
   }
   co_return device->get_boot_id();
 }
 
 Task<Status> check_servers(Network& network, const ClusterConfig& previous,
-                           const ClusterConfig& next, uint64_t volume_id) {
-  const uint64_t boot_id = CO_TRY(co_await check_block_server(network, next, volume_id));
+                           const ClusterConfig& next, const DurableView& view) {
+  const uint64_t boot_id = CO_TRY(co_await check_block_server(network, next, view));
   const auto replies = co_await query_all_lock_servers(network, next, kQueryTimeout);
   std::optional<ServerMask> voter_mask;
   for (const Result<LockServerStatus>& reply : replies) {
@@ -61,14 +70,14 @@ Task<Status> check_servers(Network& network, const ClusterConfig& previous,
 }  // namespace
 
 Status check_reloaded_cluster(const ClusterAccess& previous, const ClusterAccess& next,
-                              uint64_t volume_id) {
+                              const DurableView& view) {
   if (next.key.secret == previous.key.secret &&
       next.config.list_block_servers() == previous.config.list_block_servers() &&
       next.config.lock_servers == previous.config.lock_servers) {
     return {};
   }
   EventLoop loop(next.key);
-  return loop.run(check_servers(loop, previous.config, next.config, volume_id));
+  return loop.run(check_servers(loop, previous.config, next.config, view));
 }
 
 }  // namespace tandemfs

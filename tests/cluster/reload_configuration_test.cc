@@ -97,6 +97,20 @@ TEST_F(ReloadConfigurationTest, BlockServerOfAnotherVolumeChangesNothing) {
                  address + " serves another volume");
 }
 
+// Bug 981.
+TEST_F(ReloadConfigurationTest, BlockServerOfARestoredCopyChangesNothing) {
+  const Path image = get_directory() / "copy.img";
+  const std::string address = Endpoint{config.block_server.host, 2}.to_string();
+  terminate_process("block");
+  run_checked_command({"cp", "--sparse=always", get_image_path(), image});
+  start_daemon("block", {"block-server", get_image_path()});
+  run_checked_command(make_tandemfs_command({"restore", image}));
+  start_daemon("other-block", {"block-server", image, "--listen", address});
+  ASSERT_TRUE(wait_for_log("other-block", "serving"));
+  expect_refusal(replace_text(config_text, config.block_server.to_string(), address),
+                 address + " serves another incarnation");
+}
+
 TEST_F(ReloadConfigurationTest, AddedStandbyAddressNeedsNoServer) {
   const std::string address = config.block_server.to_string();
   const std::string standby = Endpoint{config.block_server.host, 1}.to_string();

@@ -73,7 +73,7 @@ class Supervisor {
     }
     if (handover && handover->kind == Handover::Kind::kTrial) {
       TRY(options_.check_reload(handover->previous_configuration.value_or(ConfigurationCopy()),
-                                link_.get_volume_id()));
+                                link_.get_durable_view()));
       return kSuccessfulTrialExitCode;
     }
     reloader_.emplace(files_, link_, options_.configuration, std::move(handover));

@@ -20,7 +20,7 @@ struct SupervisorOptions {
   // Whether running the command line again gives a supervisor of the same mounts; see reloader.h.
   bool is_reloadable = false;
   // Runs in a trial. Fails if the configuration would not serve the volume of the mounts.
-  std::function<Status(const ConfigurationCopy& previous, uint64_t volume_id)> check_reload;
+  std::function<Status(const ConfigurationCopy& previous, const DurableView& view)> check_reload;
   ConfigurationCopy configuration;
 };
 

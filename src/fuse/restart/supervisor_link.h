@@ -34,8 +34,8 @@ class SupervisorLink final : public RestartRecorder {
   // Each node process calls these two first. The first one finds the earlier processes that remain.
   void replace_node_process();
   InheritedState recover_state();
-  // Is 0 until a node process has connected to the block server.
-  uint64_t get_volume_id() const { return fields_->durable_view.get_value().volume_id; }
+  // Its volume id is 0 until a node process has connected to the block server.
+  DurableView get_durable_view() const { return fields_->durable_view.get_value(); }
   // Fails if an earlier process had another `node_name`, which identifies the volume.
   Status check_node_name(std::string_view node_name);
   // Whether the thread belongs to an earlier process. It cannot exit before its request has a
