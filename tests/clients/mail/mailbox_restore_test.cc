@@ -34,10 +34,11 @@ class MailboxRestoreTest : public DovecotFixture {
     return messages;
   }
 
-  void restore_mailbox() const {
+  // `suffix` follows the path of each home.
+  void restore_mailbox(const std::string& suffix = "") const {
     std::string script = read_manual_block("snapshots.md", "Restoring a mailbox", "sh");
-    boost::replace_all(script, "/mnt/example.org/ada", snapshot_home.string());
-    boost::replace_all(script, "/var/mail/example.org/ada", home.string());
+    boost::replace_all(script, "/mnt/example.org/ada", snapshot_home.string() + suffix);
+    boost::replace_all(script, "/var/mail/example.org/ada", home.string() + suffix);
     run_checked_command({"sh", "-c", script});
   }
 
@@ -77,6 +78,40 @@ TEST_F(MailboxRestoreTest, MissingMessagesGetNewUidsAndTheOthersKeepTheirs) {
   new_client.run_command("SELECT \"Old mail\"");
   EXPECT_THAT(fetch_messages(new_client), ElementsAre(Pair(1, make_message("3"))));
   EXPECT_THAT(new_client.run_command("UID FETCH 1 FLAGS"), HasSubstr("label"));
+}
+
+// Bug 929.
+TEST_F(MailboxRestoreTest, HomeMayBeTheMaildirItself) {
+  ImapClient client = connect_client(0);
+  client.append_message(make_message("1"));
+  client.select_inbox();
+  run_checked_command({"cp", "-a", home, snapshot_home});
+  expunge_message(client, 1);
+  restore_mailbox("/Maildir");
+  ImapClient new_client = connect_client(0);
+  new_client.select_inbox();
+  EXPECT_THAT(fetch_messages(new_client), ElementsAre(Pair(2, make_message("1"))));
+}
+
+// Bug 929. A file's name has a letter for each keyword, which each folder assigns by itself.
+TEST_F(MailboxRestoreTest, MessageGetsNoKeywordOfAFolderThatWasCreatedAgain) {
+  ImapClient client = connect_client(0);
+  client.append_message(make_message("1"));
+  client.append_message(make_message("2"));
+  client.select_inbox();
+  const auto create_folder = [&](int uid, const std::string& flags) {
+    client.run_command(fmt::format("UID STORE {} FLAGS {}", uid, flags));
+    client.run_command("CREATE Work");
+    client.run_command(fmt::format("UID COPY {} Work", uid));
+  };
+  create_folder(1, "(\\Flagged important)");
+  run_checked_command({"cp", "-a", home, snapshot_home});
+  client.run_command("DELETE Work");
+  create_folder(2, "(junk)");
+  restore_mailbox();
+  ImapClient new_client = connect_client(0);
+  new_client.run_command("SELECT Work");
+  EXPECT_THAT(new_client.run_command("UID SEARCH FLAGGED UNKEYWORD junk"), HasSubstr("SEARCH 2"));
 }
 
 TEST_F(MailboxRestoreTest, RemovedHomeReturns) {

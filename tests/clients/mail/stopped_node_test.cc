@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <fstream>
 
 #include "clients/mail/mail_client.h"
@@ -52,6 +54,35 @@ TEST_P(StoppedNodeMailTest, PostfixOfTheDeploymentGuideDefersMailUntilTheNodeMou
   EXPECT_TRUE(wait_for_log_line("status=sent"));
   server.kill();
   EXPECT_EQ(list_names(mail_root / get_user(0) / "Maildir/new").size(), 1);
+}
+
+// Bug 980. The last recipient's home has a .forward, without which its mail goes to the spool.
+TEST_F(StoppedNodeMailTest, PostfixOfTheDeploymentGuideDefersEachKindOfLocalDelivery) {
+  start_cluster({.node_count = 1, .lock_server_count = 1});
+  stop_cluster();
+  const Path mail_root = get_mount(0) / "mail";
+  MailServer server(MailServer::Kind::kPostfixLocal, get_directory() / "host", mail_root, 2500);
+  create_directory(get_directory() / "spool");
+  permissions(get_directory() / "spool", std::filesystem::perms::all);
+  // Debian's user nobody has a home that does not exist.
+  std::ofstream(get_directory() / "host/etc/main.cf", std::ios::app)
+      << fmt::format(
+             "alias_maps = inline:{{file={0}/mbox list=:include:{0}/list}}\n"
+             "mail_spool_directory = {1}\n",
+             mail_root.string(), (get_directory() / "spool").string())
+      << read_guide_settings();
+  server.start();
+  for (const std::string name : {"file", "list", "nobody"}) {
+    const std::string address = name + "@" + kMailDomain;
+    SmtpClient(server.get_port()).send_message(address, "Subject: test\r\n\r\naccepted\r\n");
+    const auto has_status = [&](const std::string& status) {
+      return Contains(testing::ContainsRegex(fmt::format("to=<{}>.* status={}", address, status)));
+    };
+    ASSERT_TRUE(
+        wait_until([&] { return testing::Value(server.read_log_lines(), has_status("")); }));
+    EXPECT_THAT(server.read_log_lines(), has_status("deferred"));
+  }
+  server.kill();
 }
 
 INSTANTIATE_TEST_SUITE_P(DeliveryAgents, StoppedNodeMailTest,
