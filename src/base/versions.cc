@@ -4,7 +4,7 @@ namespace tandemfs {
 namespace {
 
 constexpr Versions kVersions{.marker = {"build versions:"},
-                             .lock_protocol = 11,
+                             .lock_protocol = 12,
                              .block_extension = 3,
                              .restart_state = 2,
                              .program = {TANDEMFS_VERSION}};

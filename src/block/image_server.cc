@@ -26,7 +26,7 @@ constexpr size_t kWorkerCount = 32;
 constexpr size_t kStreamWorkerCount = 4;
 
 constexpr std::chrono::milliseconds kOwnershipCheckInterval(100);
-constexpr std::chrono::milliseconds kReplayReportInterval(100);
+constexpr std::chrono::milliseconds kProgressReportInterval(100);
 
 // One event loop with the connections that were assigned to it.
 class ServerThread {
@@ -165,12 +165,13 @@ class ThreadedImageServer final : public ImageServer {
   }
 
   Status stop() override {
+    std::jthread reporter = start_stop_reporter();
     while (!server_->stop_writes()) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
     stop_threads();
     TRY(check_can_serve());
-    // A standby fences an owner that is silent for 1 s, and a checkpoint can take longer.
+    // Callers wait for the stop, and a checkpoint takes longer than the standby's replay.
     const bool keeps_log = accepts_standby_ && log_ && log_location_->is_log_area();
     // After a failure the log stays, since it may hold the only copy.
     TRY(keeps_log ? store_->close_keeping_log() : store_->close());
@@ -178,6 +179,7 @@ class ThreadedImageServer final : public ImageServer {
     if (log_ && !keeps_log) {
       TRY(log_location_->remove_log());
     }
+    reporter = {};  // No write may follow the release.
     if (ownership_) {
       // The increment tells the final state from a copy that was made while the server ran.
       const uint64_t final_boot_id = server_->get_boot_id() + progress_count_ + 1;
@@ -253,13 +255,35 @@ class ThreadedImageServer final : public ImageServer {
   }
 
   // A failed write costs at most a fence.
+  void report_progress_to_standby() {
+    std::ignore = write_sector_struct(*image_, kReplayProgressOffset,
+                                      WriteLease::read_clock().time_since_epoch().count(),
+                                      Durability::kVolatile);
+  }
+
+  // The last report follows the final sync, and gives the release the standby's whole timeout.
+  std::jthread start_stop_reporter() {
+    if (!accepts_standby_ || !ownership_) {
+      return {};
+    }
+    return std::jthread([this](const std::stop_token& stop_token) {
+      std::mutex mutex;
+      std::unique_lock lock(mutex);
+      std::condition_variable_any stop_requested;
+      do {
+        report_progress_to_standby();
+      } while (!stop_requested.wait_for(lock, stop_token, kProgressReportInterval,
+                                        [&] { return stop_token.stop_requested(); }));
+      report_progress_to_standby();
+    });
+  }
+
   std::function<void()> create_replay_reporter() {
     return [this, report_time = WriteLease::read_clock()]() mutable {
       if (const Instant now = WriteLease::read_clock();
-          now >= report_time + kReplayReportInterval) {
+          now >= report_time + kProgressReportInterval) {
         report_time = now;
-        std::ignore = write_sector_struct(*image_, kReplayProgressOffset,
-                                          now.time_since_epoch().count(), Durability::kVolatile);
+        report_progress_to_standby();
       }
     };
   }

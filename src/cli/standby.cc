@@ -1,18 +1,24 @@
 #include "cli/standby.h"
 
 #include <fcntl.h>
+#include <ifaddrs.h>
 #include <linux/fs.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <boost/asio/ip/tcp.hpp>
 
 #include "base/file_descriptor.h"
 #include "block/storage/log_location.h"
 #include "block/storage/persistent_reservation.h"
 #include "block/storage/volume_ownership.h"
+#include "block/storage/write_probe.h"
 #include "cli/daemon.h"
 #include "cli/power_fence_command.h"
 #include "format/incarnation.h"
 #include "membership/standby_monitor.h"
+#include "net/tcp.h"
 
 namespace tandemfs {
 namespace {
@@ -45,11 +51,19 @@ Status check_writable(const FileDescriptor& device, const std::filesystem::path&
 }
 
 const char* describe_takeover_cause(TakeoverCause cause) {
-  if (cause == TakeoverCause::kReleased) {
-    return "has released it, or has exited on this host";
+  switch (cause) {
+    case TakeoverCause::kReleased:
+      return "has released it, or has exited on this host";
+    case TakeoverCause::kSilentOwner:
+      return "does not answer the lock servers";
+    case TakeoverCause::kUnreachableOwner:
+      return "is unreachable for nodes that reach this host";
+    case TakeoverCause::kUnwritableOwner:
+      return "completes no write";
+    case TakeoverCause::kSlowOwner:
+      return "answers too slowly for the renewal of leases";
   }
-  return cause == TakeoverCause::kSilentOwner ? "does not answer the lock servers"
-                                              : "is unreachable for most nodes";
+  return "";
 }
 
 Status check_reservation(File& image, const OwnerRecord& owner) {
@@ -84,6 +98,30 @@ Status acquire_volume(File& image, ForeignOwnerPolicy policy, const HostFenceFun
   return {};
 }
 
+// With the sysctl ip_nonlocal_bind, a bind also succeeds for the other host's address.
+Status check_local_address(const Endpoint& endpoint) {
+  namespace ip = boost::asio::ip;
+  const ip::address address = ip::make_address(TRY(resolve_listen_address(endpoint)).host);
+  if (address.is_loopback() || address.is_unspecified()) {
+    return {};
+  }
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) {
+    return make_system_error(errno, "cannot list the addresses of this host");
+  }
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> guard(interfaces, freeifaddrs);
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    ip::tcp::endpoint local(address, 0);
+    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == local.protocol().family()) {
+      std::memcpy(local.data(), entry->ifa_addr, local.size());
+      if (local.address() == address) {
+        return {};
+      }
+    }
+  }
+  return make_error(EADDRNOTAVAIL, endpoint.to_string() + " is no address of this host");
+}
+
 // Lets run_until_termination_signal start its wait.
 Task<Status> install_signal_handlers() {
   co_await sleep_for(Duration::zero());
@@ -101,7 +139,8 @@ Result<Endpoint> select_local_address(const ClusterConfig& config) {
   EventLoop loop(generate_cluster_key());
   std::string errors;
   for (const Endpoint& address : config.list_block_servers()) {
-    const auto listener = loop.listen(address);
+    const auto listener =
+        check_local_address(address).and_then([&] { return loop.listen(address); });
     if (listener) {
       return address;
     }
@@ -160,11 +199,20 @@ Result<bool> wait_as_standby(EventLoop& loop, const Settings& settings,
 
   const Scheduler::Activation activation(loop);
   const FileDescriptor device(open(options.image_path.c_str(), O_RDONLY | O_CLOEXEC));
-  StandbyMonitor monitor(loop, settings.cluster, options.endpoint,
-                         [&]() -> Result<SharedVolumeState> {
-                           TRY(check_writable(device, options.image_path));
-                           return read_shared_state(*image, local);
-                         });
+  const auto read_volume = [&]() -> Result<SharedVolumeState> {
+    TRY(check_writable(device, options.image_path));
+    return read_shared_state(*image, local);
+  };
+  // The kernel logs each reservation conflict. A preempt repeats the probe as a registrant.
+  bool is_reserved = false;
+  const auto probe_device = [&](Durability durability) -> Status {
+    is_reserved = is_reserved || !TRY(probe_writes(*image));
+    if (durability == Durability::kDurable && !is_reserved && fdatasync(device.get()) != 0) {
+      return make_system_error(errno, "cannot sync " + options.image_path.string());
+    }
+    return {};
+  };
+  StandbyMonitor monitor(loop, settings.cluster, options.endpoint, read_volume, probe_device);
   HostFenceFunction fence_host;
   if (!settings.standby_fence_command.empty()) {
     fence_host = [&](const std::string& host_name) {

@@ -10,7 +10,7 @@ namespace tandemfs {
 // A management controller can take a minute to confirm that its machine is off.
 inline constexpr Duration kHostFenceTimeout = std::chrono::minutes(5);
 
-// Returns the first address of block_server on which this host can listen.
+// Returns the first address of block_server that this host has, and on which it can listen.
 Result<Endpoint> select_local_address(const ClusterConfig& config);
 
 // Fails unless all of the volume's state is on a device that a second host can see.

@@ -65,6 +65,9 @@ class ConnectionDispatcher {
       case Service::kMembership:
         co_await membership_.serve_connection(std::move(stream));
         break;
+      case Service::kAdmissionReport:
+        co_await membership_.serve_admission_reports(std::move(stream));
+        break;
       case Service::kLock:
         co_await locks_.serve_connection(std::move(stream));
         break;

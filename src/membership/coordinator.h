@@ -28,6 +28,7 @@ class Coordinator {
     return publisher_.get_durable_record() && publisher_.get_durable_record()->has_resigned != 0;
   }
   bool has_lease() const { return publisher_.has_lease(); }
+  Instant get_write_start_time() const { return publisher_.get_write_start_time(); }
 
   std::optional<Duration> get_remaining_lease(const Peer& peer) {
     return is_node_of_volume(peer) ? nodes_.get_remaining_lease(peer.heartbeat) : std::nullopt;

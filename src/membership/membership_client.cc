@@ -13,6 +13,7 @@
 
 #include "base/gauge.h"
 #include "base/planted_bug.h"
+#include "membership/block_host_prober.h"
 #include "membership/server_link.h"
 #include "membership/wait_share_meter.h"
 
@@ -117,13 +118,6 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   Task<> wait_for_lease() override {
     while (!has_lease()) {
       co_await lease_renewals_.wait();
-    }
-  }
-
-  void report_owner_search(int error_code) override {
-    const bool is_cut_off = error_code == ENOLINK;
-    if (std::exchange(is_cut_off_from_owner_, is_cut_off) != is_cut_off) {
-      request_heartbeats();
     }
   }
 
@@ -263,7 +257,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .keeps_file_locks = keeps_file_locks_,
             .has_reclaimed_file_locks = has_reclaimed_file_locks_,
             .replaces_process = replaces_process_,
-            .is_cut_off_from_owner = is_cut_off_from_owner_,
+            .reaches_standby_host = block_host_prober_.reaches_standby_host(),
             .silent_server_mask = find_silent_servers(),
             .slow_server_mask = find_slow_servers(),
             .geometry = geometry_,
@@ -278,6 +272,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .last_admission = identity_.last_admission,
             .expects_successor = expects_successor_,
             .is_rejoining = is_rejoining_,
+            .owner_silence_ns = block_host_prober_.get_owner_silence().count(),
             .abandonment_reason = abandonment_reason_};
   }
 
@@ -394,7 +389,6 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   ViewTracker views_;
   PeerState state_ = PeerState::kIdleNode;
   bool replaces_process_ = false;
-  bool is_cut_off_from_owner_ = false;
   bool expects_successor_ = false;
   bool is_rejoining_ = false;
   bool keeps_file_locks_ = false;
@@ -418,6 +412,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   WaitQueue state_changes_;
   WaitQueue lease_renewals_;
 
+  BlockHostProber block_host_prober_{network_, config_};
   std::list<ServerLink> links_;
   TaskScope scope_;
 };

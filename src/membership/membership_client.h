@@ -69,10 +69,6 @@ class MembershipClient {
   // The same for a request during which the kernel runs no other rename of that mount.
   virtual void record_serial_section(size_t mount_index, Instant start_time) = 0;
 
-  // Reports each result of BlockClient::connect_to_owner, as 0 or its error code. The standby takes
-  // over if most nodes can reach only its host.
-  virtual void report_owner_search(int error_code) = 0;
-
   // Each heartbeat reports the result of `get_round_trip`, for the choice of a replayer. It is
   // that of the node's connection to the block server, or Duration::max() if it has none.
   virtual void set_array_probe(std::function<Duration()> get_round_trip) = 0;

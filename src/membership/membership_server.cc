@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/scope_exit.hpp>
 #include <list>
 
 #include "base/counter.h"
@@ -10,6 +11,7 @@
 #include "membership/array_prober.h"
 #include "membership/coordinator.h"
 #include "membership/final_heartbeat_keeper.h"
+#include "membership/lease_horizon.h"
 #include "membership/server_link.h"
 #include "membership/slowness_monitor.h"
 #include "membership/standby_witness.h"
@@ -80,6 +82,19 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   Task<> serve_connection(std::unique_ptr<Stream> stream) override {
     if (!has_failed_.is_set() && peers_.get_peers().size() < kMaxPeerCount) {
       co_await scope_.run(serve_stream(std::move(stream)));
+    }
+  }
+
+  Task<> serve_admission_reports(std::unique_ptr<Stream> stream) override {
+    while (true) {
+      const auto report =
+          co_await run_with_timeout(receive_admission_report(*stream), timing_.peer_timeout);
+      if (!report || !*report) {
+        co_return;
+      }
+      peers_.record_admission_report(**report);
+      stream->send(get_struct_bytes(**report));
+      co_await stream->wait_for_send_buffer(kMaxSendBufferBytes);
     }
   }
 
@@ -203,7 +218,18 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
             .fitness = get_fitness(),
             .is_exiting = is_exiting_ ? 1U : 0U,
             .mark_report = marks_.get_report(),
-            .connected_nodes = peers_.list_connected_nodes()};
+            .connected_nodes = peers_.list_connected_nodes(),
+            .record_write_age_ns = (get_time() - get_record_write_time()).count(),
+            .term_age_ns = get_term_age().count()};
+  }
+
+  Instant get_record_write_time() const {
+    return coordinator_ ? std::max(record_write_time_, coordinator_->get_write_start_time())
+                        : record_write_time_;
+  }
+
+  Duration get_term_age() const {
+    return coordinator_ ? Duration::zero() : get_time() - term_end_time_;
   }
 
   void request_heartbeats() {
@@ -299,6 +325,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
       const bool is_available = has_coordinator_lease() && !needs_replay(views_.get_view()) &&
                                 !find_refusing_node() && !marks_.get_problem();
       availability_gauge.set(is_available ? 1 : 0);
+      standby_witness_.update_fault(marks_.get_report().mark, get_term_age());
       standby_gauge.set(standby_witness_.is_standby_missing() ? 1 : 0);
     }
   }
@@ -401,23 +428,29 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   Task<Status> run_terms(ServerContext& context) {
     Election election(context);
     while (true) {
-      const Result<Predecessor> predecessor = co_await election.wait_for_takeover();
+      Result<Predecessor> predecessor = co_await election.wait_for_takeover();
       if (!predecessor) {
         if (election.is_refused()) {
           fail(predecessor.error());
         }
         co_return tl::unexpected(predecessor.error());
       }
+      // Without a standby, which compares the volume with the marks, a silent node gets a whole
+      // lease to verify it.
+      if (config_.second_block_server) {
+        predecessor->lease_horizon = compute_reported_lease_horizon(
+            context, *predecessor, get_time() - get_record_write_time());
+      }
       Coordinator coordinator(context, *predecessor);
-      // Clears coordinator_ at the end of the term, also on cancellation.
-      const std::unique_ptr<Coordinator*, ClearPointer> term(&(coordinator_ = &coordinator));
+      coordinator_ = &coordinator;
+      BOOST_SCOPE_EXIT_ALL(this) {  // Also on cancellation.
+        record_write_time_ = get_record_write_time();
+        term_end_time_ = get_time();
+        coordinator_ = nullptr;
+      };
       CO_TRY(co_await coordinator.run_term());
     }
   }
-
-  struct ClearPointer {
-    void operator()(Coordinator** pointer) const { *pointer = nullptr; }
-  };
 
   Network& network_;
   const ClusterConfig config_;
@@ -435,6 +468,8 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   std::function<uint64_t()> count_messages_ = [] { return uint64_t{0}; };
   SlownessMonitor slowness_monitor_{peers_, timing_, server_id_};
   Coordinator* coordinator_ = nullptr;
+  Instant record_write_time_ = start_time_;  // Of the terms that have ended.
+  Instant term_end_time_ = start_time_;
   bool has_connected_ = false;
   bool is_slow_ = false;
   bool is_exiting_ = false;

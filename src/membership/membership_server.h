@@ -22,6 +22,8 @@ class MembershipServer {
   // Serves a connection for which accept_service returned Service::kMembership, until it closes.
   // The task must not outlive the server.
   virtual Task<> serve_connection(std::unique_ptr<Stream> stream) = 0;
+  // The same for Service::kAdmissionReport.
+  virtual Task<> serve_admission_reports(std::unique_ptr<Stream> stream) = 0;
 
   virtual ViewTracker& get_view_tracker() = 0;
 

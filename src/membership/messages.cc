@@ -53,4 +53,13 @@ std::optional<Error> get_refusal(const Heartbeat& heartbeat, const HeartbeatRepl
   }
 }
 
+Task<Result<AdmissionReport>> receive_admission_report(Stream& stream) {
+  const ByteSpan bytes = CO_TRY(co_await stream.receive(sizeof(AdmissionReport)));
+  const AdmissionReport report = *ByteReader(bytes).read_struct<AdmissionReport>();
+  if (report.node_id >= kMaxNodeCount) {
+    co_return make_error(EPROTO, fmt::format("node id {} is out of range", report.node_id));
+  }
+  co_return report;
+}
+
 }  // namespace tandemfs

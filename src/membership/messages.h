@@ -104,8 +104,8 @@ struct Heartbeat {
   uint32_t is_exiting = 0;               // Of a lock server.
   uint8_t keeps_file_locks = 0;          // Of a node that accepts no admission once it is absent.
   uint8_t has_reclaimed_file_locks = 0;  // Of a node, under the admission of its latest join.
-  uint8_t replaces_process = 0;       // Of a node with an inherited identity, until it is admitted.
-  uint8_t is_cut_off_from_owner = 0;  // Of a node that reaches only the standby's host.
+  uint8_t replaces_process = 0;      // Of a node with an inherited identity, until it is admitted.
+  uint8_t reaches_standby_host = 0;  // Of a node: see BlockHostProber.
   // Of a node: a bit for each lock server that has been silent while another has answered.
   ServerMask silent_server_mask = 0;
   ServerMask slow_server_mask = 0;  // Of a node: those that answer much later than another.
@@ -120,6 +120,11 @@ struct Heartbeat {
   Registration last_admission;      // Of a node: zeros before the first of this process.
   uint32_t expects_successor = 0;   // Of a node that will reconnect, as after a reload.
   uint32_t is_rejoining = 0;        // Of a node, from an abandonment until its next admission.
+  int64_t owner_silence_ns = 0;     // Of a node: see BlockHostProber.
+  // Of a lock server: the time since the start of its latest successful write of the view record,
+  // and since it last tried to be the coordinator. At most the age of the process.
+  int64_t record_write_age_ns = 0;
+  int64_t term_age_ns = 0;
   FixedText<160> abandonment_reason;
   ProgramVersion program_version = get_program_version();
 
@@ -189,10 +194,32 @@ struct ExitConnectionHello {
   uint64_t instance = 0;
 };
 
+// The only message of Service::kAdmissionReport, which the server echoes. With it, a node whose
+// protocol version a lock server refuses shows that its machine needs no power fence. The layout
+// and the meaning of these fields of its Heartbeat must be the same in every version.
+struct AdmissionReport {
+  uint64_t instance = 0;
+  uint32_t join_count = 0;
+  uint16_t node_id = 0;
+  uint16_t is_leaving = 0;
+};
+
+// Fails with EPROTO for a node id that is out of range.
+Task<Result<AdmissionReport>> receive_admission_report(Stream& stream);
+
 // What a standby block server tells the lock servers. Empty in a query of `tandemfs status`.
 struct StandbyQuery {
   FixedText<128> address;
   FixedText<384> obstacle;  // Why it cannot take over. Empty if it can.
+};
+
+// Why callers wait for an owner that may still answer the lock servers.
+enum class OwnerFault : uint64_t {
+  kNone,
+  kUnreachableForMostNodes,  // They reach the standby's host.
+  kUnreachableForSomeNodes,  // All nodes reach the standby's host.
+  kUnwritable,               // No write of the view record becomes durable.
+  kSlow,                     // It answers every ping late.
 };
 
 // A lock server's answer.
@@ -200,8 +227,7 @@ struct StandbyReport {
   // The time for which it has run since the block server last answered it. -1 if its configuration
   // has only one address of a block server.
   int64_t owner_silence_ns = 0;
-  // Nonzero if most of its nodes report Heartbeat::is_cut_off_from_owner.
-  uint64_t are_nodes_cut_off = 0;
+  OwnerFault owner_fault = OwnerFault::kNone;
   uint64_t volume_id = 0;  // 0 until it has read the volume.
   HighWaterMark mark;
   StandbyQuery standby;  // Empty unless a standby has recently sent it.

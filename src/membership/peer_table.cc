@@ -303,6 +303,23 @@ void PeerTable::record_power_off(Heartbeat member) {
   }
 }
 
+void PeerTable::record_admission_report(const AdmissionReport& report) {
+  admission_reports_[report.node_id] = {report, get_listening_time()};
+}
+
+std::optional<Heartbeat> PeerTable::find_admission_report(uint32_t node_id, Duration max_age) {
+  const auto position = admission_reports_.find(node_id);
+  if (position == admission_reports_.end() ||
+      get_listening_time() - position->second.second >= max_age) {
+    return std::nullopt;
+  }
+  const AdmissionReport& report = position->second.first;
+  return Heartbeat{.state = report.is_leaving != 0 ? PeerState::kLeaving : PeerState::kIdleNode,
+                   .instance = report.instance,
+                   .id = node_id,
+                   .join_count = report.join_count};
+}
+
 void PeerTable::close_idle_connections() {
   const Duration oldest_time = get_listening_time() - timing_.idle_connection_timeout;
   for (auto& [id, peer] : peers_) {

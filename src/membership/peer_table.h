@@ -132,6 +132,9 @@ class PeerTable {
   std::optional<Heartbeat> find_last_member(uint32_t node_id) const;
   // Records, and tells the lock servers, that the process of `member` has given up its admission.
   void record_power_off(Heartbeat member);
+  void record_admission_report(const AdmissionReport& report);
+  // Returns the latest report with that id, as a heartbeat, if it is younger than `max_age`.
+  std::optional<Heartbeat> find_admission_report(uint32_t node_id, Duration max_age);
   // Keeps that of a paused node, which shows that its process still exists.
   void close_idle_connections();
 
@@ -157,6 +160,7 @@ class PeerTable {
   std::map<uint32_t, std::vector<Heartbeat>> final_heartbeats_;  // By node id, oldest first.
   std::map<uint64_t, const Stream*> exit_connections_;           // The latest, by instance.
   std::map<uint32_t, std::vector<uint64_t>> exited_instances_;   // By node id, oldest first.
+  std::map<uint32_t, std::pair<AdmissionReport, Duration>> admission_reports_;  // By node id.
   std::optional<uint64_t> incarnation_;
   PeerId next_peer_id_ = 0;
   uint32_t refusing_node_ = 0;

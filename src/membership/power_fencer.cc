@@ -61,7 +61,8 @@ bool PowerFencer::has_reported_abandonment(uint32_t node_id, uint32_t join_token
   const auto ends_admission = [&](const Heartbeat& heartbeat) {
     return has_given_up_admission(heartbeat, join_token);
   };
-  return report.abandoned_join_token == join_token ||
+  const auto refused = context_.peers.find_admission_report(node_id, Duration::max());
+  return report.abandoned_join_token == join_token || (refused && ends_admission(*refused)) ||
          std::ranges::any_of(context_.peers.list_final_heartbeats(node_id), ends_admission);
 }
 
@@ -120,7 +121,10 @@ Task<bool> PowerFencer::fence_admission(uint32_t node_id, EndedAdmission admissi
     if (is_running && has_trusted_lease_ended(node_id, admission)) {
       co_return false;
     }
-    const Duration delay = is_running ? 2 * timing.lease : Duration::zero();
+    // A node of another protocol version gets no view, and learns of the fence from the array.
+    const auto refused = context_.peers.find_admission_report(node_id, timing.peer_timeout);
+    const bool is_refused = refused && refused->get_join_token() == admission.join_token;
+    const Duration delay = is_running || is_refused ? 2 * timing.lease : Duration::zero();
     // A successor may already have readmitted the node.
     if (get_time() < attempt_time + delay || !publisher_.has_lease()) {
       co_await sleep_for(timing.tick_interval);

@@ -12,9 +12,9 @@
 
 namespace tandemfs {
 
-// Between the view record and the first slot.
+// Between the reserved area and kWriteProbeOffset.
 inline constexpr uint64_t kRecoveryHistoryOffset = 16 * kKibibyte;
-inline constexpr uint64_t kRecoveryHistoryEntryCount = 96;
+inline constexpr uint64_t kRecoveryHistoryEntryCount = 88;
 inline constexpr uint64_t kRecoveryHistoryEnd =
     kRecoveryHistoryOffset + kRecoveryHistoryEntryCount * kSectorBytes;
 

@@ -75,8 +75,33 @@ Task<> ServerLink::maintain_connection() {
         spdlog::warn("waiting for lock server {}: {}", server_id_, connected->error().to_string());
         version_log_time = get_time() + 5 * timing_.lease;
       }
+      if (connected->error().code == EPROTONOSUPPORT && owner_.make_heartbeat().is_from_node()) {
+        co_await send_admission_reports(version_log_time);
+      }
     }
     co_await sleep_until(next_attempt_time);
+  }
+}
+
+Task<> ServerLink::send_admission_reports(Instant deadline) {
+  const auto connected = co_await run_with_timeout(
+      connect_to_service(network_, config_.lock_servers[server_id_], Service::kAdmissionReport),
+      timing_.peer_timeout);
+  while (connected && *connected && get_time() < deadline) {
+    Stream& stream = ***connected;
+    const Heartbeat heartbeat = owner_.make_heartbeat();
+    is_heartbeat_requested_.reset();
+    stream.send(
+        get_struct_bytes(AdmissionReport{.instance = heartbeat.instance,
+                                         .join_count = heartbeat.join_count,
+                                         .node_id = static_cast<uint16_t>(heartbeat.id),
+                                         .is_leaving = heartbeat.state == PeerState::kLeaving}));
+    const auto echo =
+        co_await run_with_timeout(receive_admission_report(stream), timing_.peer_timeout);
+    if (!echo || !*echo) {
+      co_return;
+    }
+    co_await is_heartbeat_requested_.wait(get_time() + timing_.heartbeat_interval);
   }
 }
 

@@ -46,6 +46,8 @@ class ServerLink {
  private:
   Task<> maintain_connection();
   Task<> maintain_exit_connection();
+  // Returns when the connection fails, or at `deadline`.
+  Task<> send_admission_reports(Instant deadline);
   Task<> send_heartbeats();
   Task<Error> receive_messages();
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "block/storage/volume_ownership.h"
+#include "membership/standby_witness.h"
 
 namespace tandemfs {
 namespace {
@@ -25,11 +26,13 @@ std::optional<RecordVersion> get_record_version(const SharedVolumeState& state) 
 }  // namespace
 
 StandbyMonitor::StandbyMonitor(Network& network, ClusterConfig config, const Endpoint& address,
-                               std::function<Result<SharedVolumeState>()> read_volume)
+                               std::function<Result<SharedVolumeState>()> read_volume,
+                               std::function<Status(Durability)> probe_writes)
     : network_(network),
       config_(std::move(config)),
       timing_{config_.lease},
       read_volume_(std::move(read_volume)),
+      probe_writes_(std::move(probe_writes)),
       query_{.address = FixedText<128>(address.to_string()),
              .obstacle = FixedText<384>("it has just started")},
       reports_(config_.lock_servers.size()) {
@@ -47,7 +50,10 @@ Task<TakeoverCause> StandbyMonitor::wait_for_takeover() {
       continue;
     }
     track_progress(*state);
-    const std::string obstacle = find_obstacle(*state);
+    std::string obstacle = find_obstacle(*state);
+    if (obstacle.empty()) {
+      obstacle = find_write_obstacle();
+    }
     publish_obstacle(obstacle.empty() ? takeover_error_ : obstacle);
     if (!obstacle.empty()) {
       continue;
@@ -55,57 +61,106 @@ Task<TakeoverCause> StandbyMonitor::wait_for_takeover() {
     if (!state->needs_fence() && takeover_error_.empty()) {
       co_return TakeoverCause::kReleased;
     }
-    const ServerMask voters = get_voters(*state);
-    const bool is_silent = get_time() >= progress_time_ + timing_.standby_timeout &&
-                           has_majority(voters, select_witnesses(timing_.standby_timeout));
-    if (get_time() >= earliest_takeover_time_ &&
-        (is_silent || has_majority(voters, select_witnesses_of_cut_off_nodes()))) {
+    if (const std::optional<TakeoverCause> cause = find_takeover_cause(*state)) {
       earliest_takeover_time_ = get_time() + timing_.standby_timeout;
-      if (!state->needs_fence()) {
-        co_return TakeoverCause::kReleased;
-      }
-      co_return is_silent ? TakeoverCause::kSilentOwner : TakeoverCause::kUnreachableOwner;
+      co_return state->needs_fence() ? *cause : TakeoverCause::kReleased;
     }
   }
 }
 
+std::optional<TakeoverCause> StandbyMonitor::find_takeover_cause(const SharedVolumeState& state) {
+  const Instant now = get_time();
+  // What has delayed this host's access may have delayed the owner too.
+  if (now < std::max(earliest_takeover_time_, stall_time_ + timing_.standby_timeout)) {
+    return std::nullopt;
+  }
+  const ServerMask voters = get_voters(state);
+  if (now >= progress_time_ + timing_.standby_timeout &&
+      has_majority(voters, select_witnesses(timing_.standby_timeout))) {
+    return TakeoverCause::kSilentOwner;
+  }
+  const ServerMask witnesses = select_witnesses_of_fault();
+  if (!has_majority(voters, witnesses)) {
+    return std::nullopt;
+  }
+  const OwnerFault fault = reports_[std::countr_zero(witnesses)].owner_fault;
+  if (fault != OwnerFault::kUnwritable && fault != OwnerFault::kSlow) {
+    return TakeoverCause::kUnreachableOwner;
+  }
+  if (!probe_durable_writes()) {
+    return std::nullopt;
+  }
+  return fault == OwnerFault::kSlow ? TakeoverCause::kSlowOwner : TakeoverCause::kUnwritableOwner;
+}
+
+bool StandbyMonitor::probe_durable_writes() {
+  const Instant start_time = get_time();
+  probe_status_ = probe_writes_(Durability::kDurable);
+  if (!probe_status_ || get_time() - start_time > timing_.standby_timeout / 4) {
+    delay_time_ = get_time();
+    return false;
+  }
+  return true;
+}
+
+std::string StandbyMonitor::find_write_obstacle() {
+  if (get_time() >= next_probe_time_) {
+    probe_status_ = probe_writes_(Durability::kVolatile);
+    next_probe_time_ = get_time() + timing_.standby_timeout;
+  }
+  return probe_status_ ? std::string() : probe_status_.error().to_string();
+}
+
 Task<> StandbyMonitor::poll_lock_server(uint32_t server_id) {
-  const Duration timeout = timing_.standby_timeout / 2;
   for (;; co_await sleep_for(timing_.standby_poll_interval)) {
     const auto stream = co_await run_with_timeout(
         connect_to_service(network_, config_.lock_servers[server_id], Service::kMembership),
-        timeout);
+        timing_.standby_timeout / 2);
     while (stream && *stream) {
       const Instant query_time = get_time();
-      const auto report = co_await run_with_timeout(exchange_query(***stream, query_), timeout);
+      const auto report =
+          co_await run_with_timeout(exchange_query(***stream, query_), timing_.standby_timeout / 2);
       if (!report || !*report) {
         break;
       }
-      reports_[server_id] = {**report, query_time};
+      const HighWaterMark& previous_mark = reports_[server_id].mark;
+      const HighWaterMark& mark = (*report)->mark;
+      if (previous_state_ && previous_mark != HighWaterMark() && mark > previous_mark &&
+          mark.incarnation < previous_state_->incarnation) {
+        copy_incarnation_ = previous_state_->incarnation;
+      }
+      const bool is_late = get_time() - query_time > get_max_delay();
+      reports_[server_id] = {**report, query_time,
+                             is_late ? get_time() : reports_[server_id].delay_time};
       co_await sleep_for(timing_.standby_poll_interval);
     }
-    reports_[server_id] = {};
+    reports_[server_id] = {{}, Instant::min(), get_time()};
   }
 }
 
 void StandbyMonitor::track_progress(const SharedVolumeState& state) {
   const Instant now = get_time();
-  // What has delayed this host's read may have delayed the owner too.
-  const bool was_delayed =
-      now - std::exchange(previous_poll_time_, now) > timing_.standby_timeout / 2;
+  if (state.view_record && state.view_record->settings.lease_ns > 0) {
+    timing_ = {Duration(state.view_record->settings.lease_ns)};
+  }
+  const Duration poll_duration = now - std::exchange(previous_poll_time_, now);
+  if (poll_duration > timing_.standby_poll_interval + get_max_delay()) {
+    delay_time_ = now;
+  }
+  if (poll_duration > timing_.standby_timeout / 2) {
+    stall_time_ = now;
+  }
   if (!previous_state_ || !is_same_host_boot(previous_state_->owner, state.owner) ||
       previous_state_->replay_progress != state.replay_progress) {
-    // A new owner may wait for its predecessor's lease, and replays the log, before it serves.
+    // A new owner may wait for its predecessor's lease, and replays the log, before it serves. One
+    // that stops syncs the device after it has served.
     earliest_takeover_time_ = now + kTakeoverDelay + timing_.standby_timeout;
   } else if (get_record_version(*previous_state_) != get_record_version(state)) {
     progress_time_ = now;
-    if (!has_majority(get_voters(state), select_witnesses_of_cut_off_nodes())) {
-      // The nodes' reports must therefore last for that timeout.
-      earliest_takeover_time_ = now + timing_.standby_timeout;
+    if (!has_majority(get_voters(state), select_witnesses_of_fault())) {
+      earliest_takeover_time_ = now;
       takeover_error_.clear();
     }
-  } else if (was_delayed) {
-    progress_time_ = now;
   }
   previous_state_ = state;
 }
@@ -129,12 +184,45 @@ ServerMask StandbyMonitor::select_witnesses(Duration min_silence) const {
   return mask;
 }
 
-ServerMask StandbyMonitor::select_witnesses_of_cut_off_nodes() const {
+ServerMask StandbyMonitor::select_witnesses_of_fault() const {
   ServerMask mask = 0;
   for (const uint32_t server_id : list_server_ids(select_witnesses(Duration::zero()))) {
-    mask |= reports_[server_id].are_nodes_cut_off != 0 ? get_server_bit(server_id) : 0;
+    mask |= is_fault_confirmed(reports_[server_id]) ? get_server_bit(server_id) : 0;
   }
   return mask;
+}
+
+bool StandbyMonitor::is_fault_confirmed(const TimedReport& report) const {
+  const Instant window_start_time = get_time() - get_partial_fault_timeout(timing_) / 2;
+  switch (report.owner_fault) {
+    case OwnerFault::kUnreachableForMostNodes:
+    case OwnerFault::kUnreachableForSomeNodes:
+      return true;
+    case OwnerFault::kUnwritable:
+      return std::max(delay_time_, progress_time_) < window_start_time;
+    case OwnerFault::kSlow:
+      return std::max(delay_time_, report.delay_time) < window_start_time;
+    default:
+      return false;
+  }
+}
+
+bool StandbyMonitor::is_restored_copy(const SharedVolumeState& state) const {
+  const ServerMask witnesses = select_witnesses(Duration::zero());
+  const ServerMask silent_mask = select_witnesses(timing_.standby_timeout);
+  bool is_original_served = false;
+  for (const uint32_t server_id : list_server_ids(witnesses)) {
+    const StandbyReport& report = reports_[server_id];
+    if (report.volume_id == 0) {
+      continue;
+    }
+    if (report.mark.incarnation >= state.incarnation) {
+      return false;
+    }
+    is_original_served |= (silent_mask & get_server_bit(server_id)) == 0;
+  }
+  // The original's owner may stop or fail later.
+  return is_original_served || copy_incarnation_ == state.incarnation;
 }
 
 std::string StandbyMonitor::find_obstacle(const SharedVolumeState& state) const {
@@ -149,6 +237,9 @@ std::string StandbyMonitor::find_obstacle(const SharedVolumeState& state) const 
         report.mark > HighWaterMark{state.incarnation, state.view_record->get_version()}) {
       return "its device holds an earlier copy of the volume";
     }
+  }
+  if (is_restored_copy(state)) {
+    return "its device holds a restored copy, and the lock servers use the original";
   }
   if (state.needs_fence() && (!state.owner.is_valid() || state.owner.accepts_standby == 0)) {
     return fmt::format("the owner, {}, is not a block server with two addresses in block_server",

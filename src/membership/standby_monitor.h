@@ -6,8 +6,8 @@
 // The two hosts never contact each other. The owner has failed if, for standby_timeout, the view
 // record on the device has not changed and a majority of the lock servers has had no answer from
 // it. That majority reaches this host, and suffices to admit nodes afterwards. It has also failed
-// if such a majority reports that most nodes reach this host and not the owner. See
-// journal/standby.md.
+// if such a majority reports an OwnerFault, and this host's own access to the device shows that the
+// fault is not the array's. See journal/standby.md.
 //
 // A volume that needs no fence has the same obstacles: only the lock servers can tell it from a
 // copy.
@@ -33,13 +33,21 @@ struct SharedVolumeState {
   bool needs_fence() const { return !owner.is_released() && !is_owner_local; }
 };
 
-enum class TakeoverCause : uint8_t { kReleased, kSilentOwner, kUnreachableOwner };
+enum class TakeoverCause : uint8_t {
+  kReleased,
+  kSilentOwner,
+  kUnreachableOwner,
+  kUnwritableOwner,
+  kSlowOwner,
+};
 
 class StandbyMonitor {
  public:
-  // `read_volume` is called for each poll. `address` is where this host would serve.
+  // `address` is where this host would serve. `read_volume` is called for each poll, and
+  // `probe_writes` only for a volume that the lock servers have confirmed. Both block.
   StandbyMonitor(Network& network, ClusterConfig config, const Endpoint& address,
-                 std::function<Result<SharedVolumeState>()> read_volume);
+                 std::function<Result<SharedVolumeState>()> read_volume,
+                 std::function<Status(Durability)> probe_writes);
 
   Task<TakeoverCause> wait_for_takeover();
   // The lock servers show `error` until the owner serves again.
@@ -48,6 +56,7 @@ class StandbyMonitor {
  private:
   struct TimedReport : StandbyReport {
     Instant query_time = Instant::min();
+    Instant delay_time = Instant::min();  // Of the latest late answer.
   };
 
   Task<> poll_lock_server(uint32_t server_id);
@@ -55,22 +64,42 @@ class StandbyMonitor {
   ServerMask get_voters(const SharedVolumeState& state) const;
   // The lock servers whose recent report shows a silence of at least `min_silence`.
   ServerMask select_witnesses(Duration min_silence) const;
-  // Those whose recent report shows that most nodes cannot reach the owner.
-  ServerMask select_witnesses_of_cut_off_nodes() const;
+  // Those whose recent report shows a fault that this host's observations confirm.
+  ServerMask select_witnesses_of_fault() const;
+  bool is_fault_confirmed(const TimedReport& report) const;
+  std::optional<TakeoverCause> find_takeover_cause(const SharedVolumeState& state);
+  // Returns whether the device has made a write durable without a stall.
+  bool probe_durable_writes();
+  // The result of a recent probe, as an obstacle.
+  std::string find_write_obstacle();
+  // Whether the lock servers use an earlier incarnation than the device has, and are not just
+  // waiting for the end of a restore in place.
+  bool is_restored_copy(const SharedVolumeState& state) const;
   // Empty if a takeover is possible.
   std::string find_obstacle(const SharedVolumeState& state) const;
+  Duration get_max_delay() const { return timing_.standby_timeout / 16; }
   void publish_obstacle(const std::string& obstacle);
 
   Network& network_;
   const ClusterConfig config_;
-  const MembershipTiming timing_;
+  MembershipTiming
+      timing_;  // Follows the lease in the view record, because a standby outlasts a change.
   const std::function<Result<SharedVolumeState>()> read_volume_;
+  const std::function<Status(Durability)> probe_writes_;
   StandbyQuery query_;
   std::vector<TimedReport> reports_;  // By lock-server id.
   std::optional<SharedVolumeState> previous_state_;
   Instant previous_poll_time_ = get_time();
   Instant earliest_takeover_time_{};
   Instant progress_time_{};  // Of the latest sign that the owner serves the coordinator.
+  // The latest time at which the device has delayed a poll by get_max_delay, and by half the
+  // timeout.
+  Instant delay_time_ = Instant::min();
+  Instant stall_time_ = Instant::min();
+  Instant next_probe_time_ = Instant::min();
+  // That of the device while the mark of an earlier incarnation has advanced.
+  std::optional<uint64_t> copy_incarnation_;
+  Status probe_status_;
   std::string takeover_error_;
   TaskScope scope_;
 };

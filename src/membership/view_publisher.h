@@ -35,6 +35,8 @@ class ViewPublisher {
 
   const ViewRecord& get_written_record() const { return written_; }
 
+  // Of the latest successful write, or Instant::min().
+  Instant get_write_start_time() const { return write_start_time_; }
   bool has_lease() const { return get_time() < lease_end_; }
   // Requires has_lease. A node's lease ends within one lease of the start of the latest successful
   // write, so a successor waits only that long after it has read the record.
@@ -51,7 +53,7 @@ class ViewPublisher {
   ViewRecord written_;
   ViewRecord draft_;
   std::optional<ViewRecord> durable_;
-  Instant write_start_time_;
+  Instant write_start_time_ = Instant::min();
   Instant lease_end_ = Instant::min();
   Instant next_flush_time_ = Instant::min();
   Event is_write_requested_;

@@ -31,10 +31,10 @@ Task<Result<Hello>> receive_hello(Stream& stream) {
 }
 
 Status validate_hello(const Hello& hello, const Stream& stream) {
-  if (hello.magic != kHelloMagic || hello.service > Service::kStatus) {
+  if (hello.magic != kHelloMagic || hello.service > Service::kAdmissionReport) {
     return make_error(EPROTO, fmt::format("{} sent an invalid hello", stream.get_peer_name()));
   }
-  if (hello.version != Hello().version) {
+  if (hello.version != Hello().version && hello.service != Service::kAdmissionReport) {
     return make_error(
         EPROTONOSUPPORT,
         fmt::format("{} uses protocol version {}, expected {}; upgrade the older side",

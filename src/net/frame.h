@@ -35,7 +35,8 @@ inline FrameAwaiter receive_frame(Stream& stream) {
   return {stream.get_input_queue().wait_for_condition(FrameArrival{stream})};
 }
 
-enum class Service : uint16_t { kMembership, kLock, kStatus };
+// kAdmissionReport has the same number and messages in every protocol version, and accepts any.
+enum class Service : uint16_t { kMembership, kLock, kStatus, kAdmissionReport };
 
 // Connects, authenticates and selects `service`. Has no timeout. Fails with EACCES for a wrong
 // key, with EPROTONOSUPPORT for another protocol version, and with EPROTO if the peer is not a lock

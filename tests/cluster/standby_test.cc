@@ -240,9 +240,32 @@ TEST_F(StandbyTest, DeviceThatRejectsWritesFencesNobody) {
     ASSERT_EQ(filter_system_call(SYS_pwritev2, SECCOMP_RET_ERRNO | EIO), 0);
     run_script(1, "systemctl start tandemfs-standby");
   }).join();
-  wait_for_status("standby: " + addresses[1]);
+  wait_for_status("cannot take over: the device rejects writes");
   kill_processes({"block"});
-  EXPECT_KNOWN_BUG(744, !wait_until([&] { return exists(fenced_hosts_path); }));
+  EXPECT_FALSE(wait_until([&] { return exists(fenced_hosts_path); }, 6s));
+}
+
+TEST_F(StandbyTest, TakeOverOfADeviceThatRejectsWritesFencesNobody) {
+  std::jthread([&] {
+    ASSERT_EQ(filter_system_call(SYS_pwritev2, SECCOMP_RET_ERRNO | EIO), 0);
+    const ProcessResult result = run_command(
+        make_tandemfs_command({"take-over", devices[1], "--fence-command", fence_path}));
+    EXPECT_THAT(result.error_output, HasSubstr("the device rejects writes"));
+  }).join();
+  EXPECT_FALSE(exists(fenced_hosts_path));
+}
+
+TEST_F(StandbyTest, DoesNotListenOnTheAddressOfAnotherHost) {
+  CommandLine command = {
+      "unshare", "--net", "sh", "-c", R"(echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind && exec "$@")",
+      "sh"};
+  std::ranges::copy(make_tandemfs_command({"block-server", devices[1], "--standby", "--config",
+                                           get_config_path(), "--metrics-address", "off",
+                                           "--block-server=192.0.2.10:10809,192.0.2.20:10809"}),
+                    std::back_inserter(command));
+  const ProcessResult result = Subprocess(command).wait_for_exit(60s);
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.error_output, HasSubstr("192.0.2.10:10809 is no address of this host"));
 }
 
 TEST_F(StandbyTest, OwnerWithASlowFinalSyncIsNotFenced) {
@@ -257,7 +280,7 @@ TEST_F(StandbyTest, OwnerWithASlowFinalSyncIsNotFenced) {
       pollfd event{.fd = listener.get(), .events = POLLIN};
       seccomp_notif call{};
       if (poll(&event, 1, 10) == 1 && ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_RECV, &call) == 0) {
-        std::this_thread::sleep_for(should_delay_sync ? 3s : 0s);
+        std::this_thread::sleep_for(should_delay_sync.exchange(false) ? 6s : 0s);
         seccomp_notif_resp response{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
         ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_SEND, &response);
       }
@@ -269,14 +292,14 @@ TEST_F(StandbyTest, OwnerWithASlowFinalSyncIsNotFenced) {
   wait_for_roles(/*owner=*/0);
   std::filesystem::remove(fenced_hosts_path);
 
-  std::this_thread::sleep_for(
-      1s);  // The standby waits longer for an owner that it has not seen serve.
+  // The stop waits for this sync, which outlasts even the standby's timeout for a new owner.
   should_delay_sync = true;
+  ASSERT_TRUE(wait_until([&] { return !should_delay_sync; }));
   terminate_process("block");
   const bool has_fenced = exists(fenced_hosts_path);
   enable_fence();
   expect_call_completes();
-  EXPECT_INTERMITTENT_BUG(745, !has_fenced);
+  EXPECT_FALSE(has_fenced);
 }
 
 TEST_F(StandbyTest, CopyOfTheDeviceFencesNobody) {
@@ -314,6 +337,15 @@ TEST_F(ReleasedCopyTest, StandbyDoesNotServeIt) {
   EXPECT_THAT(read_log("second-block"), Not(HasSubstr("with boot id")));
 }
 
+TEST_F(ReleasedCopyTest, StandbyDoesNotServeItAfterARestore) {
+  attach_released_copy();
+  run_checked_command(make_tandemfs_command({"restore", devices[1]}));
+  run_script(1, "systemctl start tandemfs-standby");
+  wait_for_status("cannot take over: its device holds a restored copy");
+  terminate_process("second-block");
+  EXPECT_THAT(read_log("second-block"), Not(HasSubstr("with boot id")));
+}
+
 TEST_F(ReleasedCopyTest, UsageReadsOnlyTheBlockServerOfItsNode) {
   attach_released_copy();
   // The script opens the log in the background.
@@ -325,6 +357,15 @@ TEST_F(ReleasedCopyTest, UsageReadsOnlyTheBlockServerOfItsNode) {
         run_checked_command(make_tandemfs_command({"usage", "--json", get_mount(0)}));
     ASSERT_EQ(nlohmann::json::parse(usage.output)["total"]["files"], 1);
   }
+  terminate_process("second-block");
+}
+
+TEST_F(StandbyTest, ServesAVolumeThatHasBeenRestoredInPlace) {
+  terminate_process("block");
+  run_checked_command(make_tandemfs_command({"restore", devices[0]}));
+  write_file(get_directory() / "log/second-block.log", "");
+  run_script(1, "systemctl start tandemfs-standby");
+  EXPECT_TRUE(wait_for_log("second-block", "with boot id"));
   terminate_process("second-block");
 }
 

@@ -219,13 +219,16 @@ TEST_F(UpgradeTest, PowerFenceSparesANodeThatIsUpgradedAfterTheServers) {
   write_file(get_config_path(), "power_fence_command = ['/bin/sh', '-c', ': >$0; exit 1', '" +
                                     record_path.string() + "']\n" + read_file(get_config_path()));
   terminate_process("node-0");
+  write_file(get_directory() / "log/node-0.log", "");
   install_file(installed_program,
                make_next_build([](Versions& versions) { ++versions.lock_protocol; }));
   replace_server("lock-0", {"lock-server", "--id", "0"});
   start_node(0, {}, use_installed_program);  // It replays the journal of node 1.
   ASSERT_TRUE(wait_for_log("node-1", "upgrade the older side"));
-  const bool has_fenced = wait_until([&] { return exists(record_path); });
-  EXPECT_KNOWN_BUG(746, !has_fenced);
+  // Node 1 holds the file's lock until the coordinator has decided on the power fence.
+  ASSERT_TRUE(wait_for_mount(0));
+  EXPECT_EQ(wait_for_result(start_write(get_mount(0) / "file"), 60s), 0);
+  EXPECT_FALSE(exists(record_path));
 }
 
 // The parameter is the order in which the node, the lock server and the block server are upgraded.

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "block/storage/persistent_reservation.h"
+#include "block/storage/write_probe.h"
 
 namespace tandemfs {
 namespace {
@@ -37,6 +38,7 @@ Status fence_previous_owner(File& image, const OwnerRecord& owner, const OwnerRe
     spdlog::info("preempted the reservation of {} from {}", path, owner.describe_owner());
     return {};
   }
+  TRY(probe_writes(image));  // A host that cannot serve fences nobody.
   if (!fence_host) {
     return make_error(
         EBUSY,

@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/file_descriptor.h"
 #include "base/text_file.h"
+#include "block/storage/write_probe.h"
 
 namespace tandemfs {
 namespace {
@@ -93,6 +94,8 @@ class Registrant {
 
   // Replaces the registrations with `holder_key` on all other paths, and aborts their commands.
   Status preempt(uint64_t holder_key) const {
+    // A host that could not store its key afterwards would lock out both hosts.
+    TRY(probe_writes(*image_));
     TRY(run_on_any_path(
         "IOC_PR_PREEMPT_ABORT", IOC_PR_PREEMPT_ABORT,
         pr_preempt{.old_key = key_, .new_key = holder_key, .type = kReservationType, .flags = 0}));

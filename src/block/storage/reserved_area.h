@@ -13,7 +13,7 @@ inline constexpr uint64_t kImageStampOffset = kReservedAreaBegin;
 inline constexpr uint64_t kClaimTokenOffset = kReservedAreaBegin + kSectorBytes;
 inline constexpr uint64_t kRunProgressOffset = kReservedAreaBegin + 2 * kSectorBytes;
 inline constexpr uint64_t kReservationKeyOffset = kReservedAreaBegin + 3 * kSectorBytes;
-// Changes while an owner replays its log, so that a standby does not take it for silent.
+// Changes while an owner replays its log or stops, so that a standby does not take it for silent.
 inline constexpr uint64_t kReplayProgressOffset = kReservedAreaBegin + 4 * kSectorBytes;
 // In a block of its own, because a device with 4 KiB sectors rewrites a block whole.
 inline constexpr uint64_t kOwnerRecordOffset = kReservedAreaBegin + kBlockBytes;

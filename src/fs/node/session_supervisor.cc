@@ -292,9 +292,6 @@ Task<Result<std::unique_ptr<BlockClient>>> SessionSupervisor::connect_to_array()
   for (Instant log_time = get_time() + cluster.lease;; co_await sleep_for(cluster.lease / 40)) {
     auto device = co_await BlockClient::connect_to_owner(network_, cluster.list_block_servers(),
                                                          cluster.lease * 3 / 4);
-    if (node_.membership) {
-      node_.membership->report_owner_search(device ? 0 : device.error().code);
-    }
     const Result<Superblock> superblock =
         device ? co_await read_verified_superblock(**device) : tl::unexpected(device.error());
     if (superblock) {

@@ -94,6 +94,34 @@ class PowerFenceTest : public testing::TestWithParam<uint64_t> {
   TestCluster cluster{3, GetParam()};
 };
 
+Task<> send_admission_reports(Network& network, Endpoint endpoint, AdmissionReport report) {
+  const auto stream =
+      (co_await connect_to_service(network, endpoint, Service::kAdmissionReport)).value();
+  do {
+    co_await sleep_for(200ms);
+    stream->send(get_struct_bytes(report));
+  } while (co_await receive_admission_report(*stream));
+}
+
+TEST_P(PowerFenceTest, AdmissionReportSparesOnlyTheAdmissionThatItEnds) {
+  is_switch_reachable = true;
+  SimulatedProcess& reporter = cluster.simulator.create_process("reporter", {});
+  // Node 0 has ended its admission, node 1 has not, and the report for node 2 is another process's.
+  for (const uint16_t node_id : {0, 1, 2}) {
+    cluster.get_node(node_id).process->pause();
+    const NodeIdentity identity = cluster.get_node(node_id).identity.value();
+    const AdmissionReport report{.instance = identity.instance + (node_id == 2 ? 1000 : 0),
+                                 .join_count = identity.join_count + (node_id == 1 ? 0 : 1),
+                                 .node_id = node_id};
+    for (const Endpoint& endpoint : cluster.config.lock_servers) {
+      reporter.spawn(send_admission_reports(reporter, endpoint, report));
+    }
+  }
+  cluster.run_for(20s);
+  EXPECT_THAT(attempted_node_ids, ElementsAre(2, 1));
+  EXPECT_TRUE(wait_for_reassignment(0, 1s));
+}
+
 TEST_P(PowerFenceTest, FailedCommandIsRetriedAndLocksStayHeld) {
   cluster.get_node(0).process->pause();
   expect_reassignment_only_after_power_off(0);

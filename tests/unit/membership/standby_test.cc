@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "block/storage/volume_ownership.h"
-#include "known_bugs/known_bug.h"
 #include "membership/standby_monitor.h"
 #include "test_cluster.h"
 
@@ -40,11 +39,17 @@ class StandbyMonitorTest : public testing::TestWithParam<uint64_t> {
     return replacement_state.value_or(state);
   }
 
+  Task<> monitor_owner(SimulatedProcess& process) {
+    StandbyMonitor monitor(
+        process, cluster.config, *cluster.config.second_block_server,
+        [this] { return read_volume(); },
+        [this](Durability durability) { return probe_writes(durability); });
+    cause = co_await monitor.wait_for_takeover();
+  }
+
   // The fence tells no peer, as a loss of power does not.
   Task<> run_standby() {
-    StandbyMonitor monitor(*standby, cluster.config, *cluster.config.second_block_server,
-                           [this] { return read_volume(); });
-    cause = co_await monitor.wait_for_takeover();
+    co_await monitor_owner(*standby);
     cluster.network.isolate(kOwnerHost);
     cluster.get_array().pause();
     co_await sleep_for(kShortOwnerLeaseDuration * 9 / 8);
@@ -78,6 +83,7 @@ class StandbyMonitorTest : public testing::TestWithParam<uint64_t> {
   TestCluster cluster{3, GetParam()};
   SimulatedProcess* standby = nullptr;
   OwnerRecord owner{.token = 1, .state = OwnerState::kOwned, .accepts_standby = 1};
+  std::function<Status(Durability)> probe_writes = [](Durability) { return Status(); };
   uint64_t replay_progress = 0;
   std::optional<SharedVolumeState> replacement_state;
   std::optional<TakeoverCause> cause;
@@ -120,29 +126,131 @@ TEST_P(StandbyMonitorTest, OwnerThatMostNodesCannotReachIsReplaced) {
   cluster.network.partition_one_way(kOwnerHost, TestCluster::get_node_host(1));
   const bool is_in_time = is_failover_in_time(6s);
   EXPECT_EQ(cause, TakeoverCause::kUnreachableOwner);
-  EXPECT_KNOWN_BUG(743, is_in_time);
+  EXPECT_TRUE(is_in_time);
 }
 
 // Every node can reach the standby's host.
 TEST_P(StandbyMonitorTest, OwnerThatOneNodeCannotReachIsReplaced) {
   cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
-  EXPECT_KNOWN_BUG(743, wait_for_failover(20s));
+  EXPECT_TRUE(wait_for_failover(20s));
 }
 
 TEST_P(StandbyMonitorTest, OwnerThatCannotWriteIsReplaced) {
   cluster.disk.get_simulated_disk().set_writes_failing(true);
-  EXPECT_KNOWN_BUG(743, cluster.run_until([&] { return cause.has_value(); }, 20s));
+  EXPECT_TRUE(cluster.run_until([&] { return cause.has_value(); }, 20s));
 }
 
 TEST_P(StandbyMonitorTest, SlowOwnerIsReplaced) {
   cluster.network.set_queue_delay(kOwnerHost, 300ms);
-  EXPECT_KNOWN_BUG(743, cluster.run_until([&] { return cause.has_value(); }, 20s));
+  EXPECT_TRUE(cluster.run_until([&] { return cause.has_value(); }, 20s));
 }
 
 TEST_P(StandbyMonitorTest, NodeThatDiesWithTheOwnerDoesNotProlongTheFailover) {
   cluster.get_array().kill();
   cluster.get_node(0).process->kill(KillMode::kHost);
-  EXPECT_KNOWN_BUG(741, is_failover_in_time(6s));
+  EXPECT_TRUE(is_failover_in_time(6s));
+}
+
+// A lock server's new process does not know the writes of the one that the record lists.
+TEST_P(StandbyMonitorTest, FailoverWaitsAWholeLeaseUnlessAllLockServersReport) {
+  cluster.get_array().kill();
+  cluster.get_node(0).process->kill(KillMode::kHost);
+  const uint32_t coordinator = cluster.disk.get_view().coordinator;
+  cluster.get_server(coordinator).process->kill();
+  cluster.start_server(coordinator);
+  const uint64_t boot_id = cluster.disk.get_view().boot_id;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.disk.get_view().boot_id != boot_id; }, 10s));
+  EXPECT_FALSE(
+      cluster.run_until([&] { return cluster.disk.get_view().needs_full_replay == 0; }, 1300ms));
+}
+
+// The node renews its lease until the fence, and TestCluster checks that it does not outlast the
+// replay.
+TEST_P(StandbyMonitorTest, FailoverWaitsForTheLeaseOfANodeThatIsCutOffAtTheFence) {
+  cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
+  ASSERT_TRUE(cluster.run_until([&] { return cause.has_value(); }, 20s));
+  cluster.network.isolate(TestCluster::get_node_host(1));
+  const uint64_t boot_id = cluster.disk.get_view().boot_id;
+  EXPECT_TRUE(cluster.run_until(
+      [&] {
+        const View& view = cluster.disk.get_view();
+        return view.boot_id != boot_id && view.needs_full_replay == 0;
+      },
+      5s));
+}
+
+TEST_P(StandbyMonitorTest, OwnerStaysIfAnotherNodeCannotReachTheStandby) {
+  cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
+  cluster.network.partition(kStandbyHost, TestCluster::get_node_host(1));
+  expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, ShortFaultsChangeNothing) {
+  cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
+  cluster.run_for(3s);
+  cluster.network.heal_all();
+  cluster.run_for(3s);
+  cluster.network.set_queue_delay(kOwnerHost, 300ms);
+  cluster.run_for(3s);
+  cluster.network.set_queue_delay(kOwnerHost, 0ms);
+  cluster.run_for(3s);
+  cluster.disk.get_simulated_disk().set_writes_failing(true);
+  cluster.run_for(3s);
+  cluster.disk.get_simulated_disk().set_writes_failing(false);
+  expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, OwnerStaysIfNeitherHostCanWrite) {
+  cluster.disk.get_simulated_disk().set_writes_failing(true);
+  probe_writes = [](Durability durability) -> Status {
+    return durability == Durability::kDurable ? make_error(EIO) : Status();
+  };
+  expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, SlowOwnerStaysIfTheStandbyIsSlowToo) {
+  cluster.network.set_queue_delay(kOwnerHost, 300ms);
+  cluster.network.set_queue_delay(kStandbyHost, 100ms);
+  expect_no_takeover();
+}
+
+// A pause of the standby stands for its blocking reads.
+TEST_P(StandbyMonitorTest, OwnerStaysIfTheArrayIsSlow) {
+  cluster.network.set_queue_delay(kOwnerHost, 300ms);
+  for (int poll_index = 0; poll_index < 100; ++poll_index) {
+    standby->pause();
+    cluster.run_for(150ms);
+    standby->resume();
+    cluster.run_for(50ms);
+  }
+  EXPECT_FALSE(cause);
+}
+
+TEST_P(StandbyMonitorTest, FaultThatOutlastsAFailoverCausesNoSecondOne) {
+  cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
+  ASSERT_TRUE(wait_for_failover(20s));
+  cause.reset();
+  SimulatedProcess& former_owner = cluster.simulator.create_process("former-owner", {});
+  former_owner.spawn(monitor_owner(former_owner));
+  const auto run_with_slow_owner = [&](Duration duration) {
+    cluster.network.set_queue_delay(kStandbyHost, 300ms);
+    std::ignore = cluster.run_until([&] { return cause.has_value(); }, duration);
+    cluster.network.set_queue_delay(kStandbyHost, 0ms);
+  };
+  run_with_slow_owner(90s);
+  EXPECT_FALSE(cause);
+  cluster.run_for(65s);
+  run_with_slow_owner(20s);
+  EXPECT_EQ(cause, TakeoverCause::kSlowOwner);
+}
+
+TEST_P(StandbyMonitorTest, RestoredCopyIsNotServedWhenTheOwnerOfTheOriginalStops) {
+  replacement_state = *read_volume();
+  replacement_state->owner = {};
+  ++replacement_state->incarnation;
+  expect_no_takeover();
+  cluster.get_array().kill();
+  expect_no_takeover();
 }
 
 TEST_P(StandbyMonitorTest, NodesThatReachNeitherHostChangeNothing) {
@@ -159,6 +267,21 @@ TEST_P(StandbyMonitorTest, ReleasedVolumeIsTakenWithoutATimeout) {
   owner.update_checksum();
   cluster.run_for(100ms);
   EXPECT_EQ(cause, TakeoverCause::kReleased);
+}
+
+TEST_P(StandbyMonitorTest, TimeoutFollowsAChangeOfTheLease) {
+  cluster.config.lease = 20s;
+  for (const uint32_t id : {0, 1, 2}) {
+    cluster.get_node(id).process->kill();
+    cluster.get_server(id).process->kill();
+    cluster.start_server(id);
+  }
+  cluster.run_for(60s);
+  cluster.get_array().pause();
+  cluster.run_for(6s);
+  EXPECT_FALSE(cause);
+  cluster.run_for(6s);
+  EXPECT_EQ(cause, TakeoverCause::kSilentOwner);
 }
 
 TEST_P(StandbyMonitorTest, OwnerThatRestartsInTimeKeepsTheVolume) {

@@ -14,8 +14,11 @@ namespace {
 constexpr uint16_t kPort = 7000;
 
 Task<> serve_connection(MembershipServer& membership, std::unique_ptr<Stream> stream) {
-  if (co_await accept_service(*stream) == Service::kMembership) {
+  const Result<Service> service = co_await accept_service(*stream);
+  if (service == Service::kMembership) {
     co_await membership.serve_connection(std::move(stream));
+  } else if (service == Service::kAdmissionReport) {
+    co_await membership.serve_admission_reports(std::move(stream));
   }
 }
 
@@ -168,7 +171,6 @@ Task<> TestCluster::run_admission(TestNode& node, Duration lease) {
   const Registration admission = *node.admission;
   const auto device =
       co_await BlockClient::connect_to_owner(*node.process, config.list_block_servers(), lease / 2);
-  node.client->report_owner_search(device ? 0 : device.error().code);
   if (!device || !co_await (*device)->register_writer(admission)) {
     co_return;
   }
