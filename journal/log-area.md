@@ -53,6 +53,6 @@ An independent tester found those five bugs within 35 minutes. The tests with se
 - At first a discard also synced the device and revoked the log's records, as for an image file. In an emulated guest with chunks of 256 KiB, space returned to the pool at 1.1 MiB a second instead of 2.3, and that test failed again on a starved host. A log area holds only a second of writes, and free space is discarded after ten, so it needs neither step.
 - A failover at 10,000 deliveries a second stalled for 2.20 to 2.30 s in three runs. The earlier single figure, without a log, is 2.22 s.
 
-**Open lead, from reading.** On a device with 4 KiB sectors, the stamp shares a sector with the claim token. The loser of two simultaneous starts could write an older stamp back. The next checkpoint corrects it, and a crash before that would leave a log that is refused.
+On a device with 4 KiB sectors, the stamp shared a sector with the claim token. That was noted as a lead and left, and a tester then [lost a message with it](bugs/927-late-claim-reverts-the-stamp.md).
 
 Image files keep `IMAGE.log`. Its sync does not wait for the image's allocations and checkpoints, as a sync of one file would. That was not measured again.

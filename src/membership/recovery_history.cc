@@ -5,12 +5,12 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "block/storage/write_probe.h"
+#include "block/storage/reserved_area.h"
 
 namespace tandemfs {
 
 static_assert(sizeof(uint64_t) + sizeof(RecoveryEntry) <= kSectorBytes);
-static_assert(kRecoveryHistoryEnd <= kWriteProbeOffset);
+static_assert(kRecoveryHistoryEnd <= kSeparateClaimTokenOffset);
 
 Task<Result<std::vector<RecoveryEntry>>> read_recovery_history(BlockDevice& device,
                                                                uint64_t volume_id) {

@@ -12,9 +12,9 @@
 
 namespace tandemfs {
 
-// Between the reserved area and kWriteProbeOffset.
+// Between the reserved area and kSeparateClaimTokenOffset.
 inline constexpr uint64_t kRecoveryHistoryOffset = 16 * kKibibyte;
-inline constexpr uint64_t kRecoveryHistoryEntryCount = 88;
+inline constexpr uint64_t kRecoveryHistoryEntryCount = 80;
 inline constexpr uint64_t kRecoveryHistoryEnd =
     kRecoveryHistoryOffset + kRecoveryHistoryEntryCount * kSectorBytes;
 

@@ -34,6 +34,9 @@ class DiskErrorTest : public DiskFaultFixture {
     EXPECT_THAT(read_log("block"), testing::ContainsRegex("\n[a-z][^\n]*" + reason));
   }
 
+  // Sets `has_written` if unrelated calls end within `timeout`, and checks that nothing is lost.
+  void write_beside_an_unwritable_block(std::chrono::seconds timeout, bool& has_written);
+
   void fail_owner_record_reads(uint64_t count) {
     disk->inject_fault({.operation = kRead,
                         .count = count,
@@ -153,9 +156,9 @@ TEST_F(DiskErrorTest, ReadersContinueWhileAFlushHasNoSpaceAndLoseNothing) {
   EXPECT_KNOWN_BUG(738, has_read);
 }
 
-TEST_F(DiskErrorTest, UnwritableBlockStallsNoUnrelatedCallAndLosesNothing) {
+void DiskErrorTest::write_beside_an_unwritable_block(std::chrono::seconds timeout,
+                                                     bool& has_written) {
   constexpr size_t kFileCount = 100;
-  start_cluster_on_disk();
   const Path directory = get_mount(1) / "unrelated";
   std::filesystem::create_directory(directory);
   const uint64_t address = get_status(get_mount(0) / "file").st_ino * kSectorBytes;
@@ -169,7 +172,7 @@ TEST_F(DiskErrorTest, UnwritableBlockStallsNoUnrelatedCallAndLosesNothing) {
     }
     return 0;
   });
-  const bool has_written = wait_for_result(writer) != kStillBlocked;
+  has_written = wait_for_result(writer, timeout) != kStillBlocked;
   disk->clear_fault();
   ASSERT_EQ(wait_for_result(mode_change, 60s), 0);
   ASSERT_EQ(wait_for_result(writer, 60s), 0);
@@ -180,7 +183,23 @@ TEST_F(DiskErrorTest, UnwritableBlockStallsNoUnrelatedCallAndLosesNothing) {
   for (size_t index = 0; index < kFileCount; ++index) {
     EXPECT_EQ(read_file(directory / std::to_string(index)), "data");
   }
+}
+
+TEST_F(DiskErrorTest, UnwritableBlockStallsNoUnrelatedCallAndLosesNothing) {
+  start_cluster_on_disk();
+  bool has_written = false;
+  write_beside_an_unwritable_block(kHangTimeout, has_written);
   EXPECT_INTERMITTENT_BUG(738, has_written);
+}
+
+TEST_F(DiskErrorTest, UnwritableBlockOfADeviceWithALogAreaStallsNoUnrelatedCall) {
+  if (try_open("/dev/loop-control", O_RDWR) != 0) {
+    GTEST_SKIP() << "loop devices are unavailable";
+  }
+  start_cluster_on_device();
+  bool has_written = false;
+  write_beside_an_unwritable_block(60s, has_written);
+  EXPECT_TRUE(has_written);
 }
 
 TEST_F(DiskErrorTest, FailedDiscardFencesNoNode) {

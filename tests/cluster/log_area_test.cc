@@ -223,5 +223,19 @@ TEST_F(LogAreaTest, RepairGivesAnEarlierVolumeAnAreaUnderItsMountedNodes) {
   expect_all_messages();
 }
 
+// Bug 927. On a device with 4 KiB sectors, a late write of the token would restore an earlier
+// stamp.
+TEST_F(LogAreaTest, ClaimTokenIsOutsideTheBlockOfTheStamp) {
+  const auto read_token = [&](uint64_t offset) {
+    return read_file(lun_path).substr(offset, sizeof(uint64_t));
+  };
+  crash_new_volume();
+  const std::string shared_token = read_token(kClaimTokenOffset);
+  const std::string separate_token = read_token(kSeparateClaimTokenOffset);
+  expect_all_messages();
+  EXPECT_EQ(read_token(kClaimTokenOffset), shared_token);
+  EXPECT_NE(read_token(kSeparateClaimTokenOffset), separate_token);
+}
+
 }  // namespace
 }  // namespace tandemfs

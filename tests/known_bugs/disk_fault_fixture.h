@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/loop_device.h"
 #include "known_bugs/fault_fixture.h"
 #include "known_bugs/faulty_disk.h"
 
@@ -18,10 +19,23 @@ class DiskFaultFixture : public FaultFixture {
     write_file(get_mount(0) / "file", "data");
   }
 
+  // The image is a raw device with a log area.
+  void start_cluster_on_device() {
+    run_checked_command({"truncate", "--size", "256M", backing_path});
+    disk.emplace(backing_path, get_directory() / "disk");
+    const Path device = attach_loop_device(disk->get_path(0), kSectorBytes, device_descriptors);
+    run_checked_command(
+        make_tandemfs_command({"mkfs", device, "--nodes", "4", "--journal-size", "4M"}));
+    std::filesystem::create_symlink(device, get_image_path());
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    write_file(get_mount(0) / "file", "data");
+  }
+
   void TearDown() override {
     if (disk) {
       disk->set_stalled(false);
       kill_cluster();
+      device_descriptors.clear();
       disk.reset();
       std::filesystem::rename(backing_path, get_image_path());
     }
@@ -34,6 +48,7 @@ class DiskFaultFixture : public FaultFixture {
 
   const Path backing_path = get_directory() / "backing.img";
   std::optional<FaultyDisk> disk;
+  std::vector<FileDescriptor> device_descriptors;
 };
 
 }  // namespace tandemfs

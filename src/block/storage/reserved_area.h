@@ -17,6 +17,9 @@ inline constexpr uint64_t kReservationKeyOffset = kReservedAreaBegin + 3 * kSect
 inline constexpr uint64_t kReplayProgressOffset = kReservedAreaBegin + 4 * kSectorBytes;
 // In a block of its own, because a device with 4 KiB sectors rewrites a block whole.
 inline constexpr uint64_t kOwnerRecordOffset = kReservedAreaBegin + kBlockBytes;
+// Replaces kClaimTokenOffset on a volume with a log area, which no earlier release serves. A host
+// that does not own the volume writes the token, possibly late, and must not undo the log's stamp.
+inline constexpr uint64_t kSeparateClaimTokenOffset = 56 * kKibibyte;
 
 template <PackedStruct T>
 Result<T> read_sector_struct(File& file, uint64_t offset) {

@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 
+#include "block/storage/log_location.h"
 #include "block/storage/persistent_reservation.h"
 
 namespace tandemfs {
@@ -105,9 +106,13 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
     record_.follows_takeover = 1;
     record_.boot_id = std::max(record_.boot_id, read_wall_time_ns());
   }
-  previous_claim_token_ = TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset));
+  // Only an owner adds or removes a log area, so all who find previous_record_ below agree on this.
+  if (TRY(read_log_area(image_)).value_or(LogArea()).get_bytes() != 0) {
+    claim_token_offset_ = kSeparateClaimTokenOffset;
+  }
+  previous_claim_token_ = TRY(read_sector_struct<uint64_t>(image_, claim_token_offset_));
   if (Status result =
-          write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable);
+          write_sector_struct(image_, claim_token_offset_, record_.token, Durability::kDurable);
       !result) {
     if (read_sector_struct<uint64_t>(image_, kReservationKeyOffset).value_or(0) != 0) {
       result.error().message += fmt::format(
@@ -120,12 +125,12 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
   }
   TRY(write_record(OwnerState::kAcquiring));
   const bool is_uncontended =
-      TRY(read_sector_struct<uint64_t>(image_, kClaimTokenOffset)) == record_.token;
+      TRY(read_sector_struct<uint64_t>(image_, claim_token_offset_)) == record_.token;
   if (status == OwnerStatus::kAbsent && is_uncontended) {
     return {};
   }
   // A contender that has seen the previous record, and replaces this one late, must also wait.
-  TRY(write_sector_struct(image_, kClaimTokenOffset, record_.token, Durability::kDurable));
+  TRY(write_sector_struct(image_, claim_token_offset_, record_.token, Durability::kDurable));
   // An owner in the state kAcquiring may still be waiting for a longer lease.
   const bool is_lease_short =
       status == OwnerStatus::kForeign && is_uncontended && previous_record_.is_valid() &&
@@ -165,7 +170,8 @@ Status VolumeOwnership::release(uint64_t min_boot_id) {
 }
 
 Status VolumeOwnership::undo_acquisition() {
-  TRY(write_sector_struct(image_, kClaimTokenOffset, previous_claim_token_, Durability::kDurable));
+  TRY(write_sector_struct(image_, claim_token_offset_, previous_claim_token_,
+                          Durability::kDurable));
   return write_final_record(previous_record_);
 }
 

@@ -83,6 +83,7 @@ class VolumeOwnership final : public FenceStore {
 
   File& image_;
   const OwnerRecord previous_record_;
+  uint64_t claim_token_offset_ = kClaimTokenOffset;
   uint64_t previous_claim_token_ = 0;
   OwnerRecord record_ = OwnerRecord::create_local(image_);
   WriteLease lease_;
