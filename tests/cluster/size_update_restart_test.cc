@@ -67,9 +67,9 @@ TEST_F(SizeUpdateRestartTest, RestartUpdatesEachIdleOpenFileOnce) {
   EXPECT_LT(count_updates(), 2 * kIdleFileCount);
 }
 
-TEST_F(SizeUpdateRestartTest, IdleOpenFilesDoNotSlowTheCallsAfterARestart) {
+TEST_F(SizeUpdateRestartTest, CallsAfterARestartQueueBehindFewUpdatesOfIdleFiles) {
   constexpr size_t kHolderCount = 10;
-  constexpr size_t kFilesPerHolder = 900;
+  constexpr size_t kFilesPerHolder = 400;
   start_cluster({.node_count = 1, .lock_server_count = 1});
   std::promise<void> release_signal;  // Its destruction ends the holders' wait.
   const std::shared_future<void> is_released = release_signal.get_future();
@@ -87,21 +87,24 @@ TEST_F(SizeUpdateRestartTest, IdleOpenFilesDoNotSlowTheCallsAfterARestart) {
     });
   }
   ASSERT_TRUE(wait_until([&] { return *ready_count == kHolderCount; }, 240s));
-  const auto measure_deliveries = [&] {
-    write_file(get_mount(0) / "message", "data");  // Waits for the node.
-    const auto start_time = std::chrono::steady_clock::now();
-    for (int index = 0; index < 20; ++index) {
-      write_file(get_mount(0) / "temporary", "data");
-      std::filesystem::rename(get_mount(0) / "temporary", get_mount(0) / "message");
-    }
-    return std::chrono::steady_clock::now() - start_time;
-  };
-  const auto normal_duration = measure_deliveries();
   crash_node_process("node-0");
-  const auto duration = measure_deliveries();
+  EXPECT_EQ(wait_for_result(start_write(get_mount(0) / "message"), 60s), 0);
+  // The second count is read later, so the difference is at most the updates in progress.
+  int64_t max_pending_count = 0;
+  EXPECT_TRUE(wait_until(
+      [&] {
+        const auto started_count =
+            static_cast<int64_t>(query_counter("node-0", "fuse.size_updates"));
+        const auto finished_count =
+            static_cast<int64_t>(query_counter("node-0", "fuse.finished_size_updates"));
+        max_pending_count = std::max(max_pending_count, started_count - finished_count);
+        return std::cmp_greater_equal(finished_count, kHolderCount * kFilesPerHolder);
+      },
+      240s));
+  // The update of the size delivers the owner too.
+  EXPECT_LE(query_counter("node-0", "fuse.permission_update_attempts"), kFilesPerHolder);
   kill_processes({"node-0"});
-  EXPECT_INTERMITTENT_BUG(749, duration <= 5 * normal_duration)
-      << duration / 1ms << " ms instead of " << normal_duration / 1ms;
+  EXPECT_LE(max_pending_count, kFilesPerHolder);
 }
 
 }  // namespace

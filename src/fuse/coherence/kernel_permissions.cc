@@ -80,6 +80,11 @@ KernelPermissions::KernelPermissions(FileSystem& file_system, const NodeTable& n
 std::vector<InodeId> KernelPermissions::list_inodes() const {
   std::vector<InodeId> inodes;
   for (const KernelNode& node : nodes_.get_all_nodes()) {
+    const KernelSize* const size = node.open_count != 0 ? find_size_(node.id) : nullptr;
+    // KernelSizes::update_restored_sizes updates the owner too.
+    if (size != nullptr && size->awaits_restored_update()) {
+      continue;
+    }
     if (node.open_count != 0 || node.permissions.is_fifo()) {
       inodes.push_back(node.inode);
     }

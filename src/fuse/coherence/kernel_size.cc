@@ -101,6 +101,12 @@ Task<bool> KernelSize::has_current_size(Instant deadline) {
 }
 
 Task<> KernelSize::verify_size() {
+  if (!awaits_restored_update_) {
+    co_await update_size_if_stale();
+  }
+}
+
+Task<> KernelSize::update_size_if_stale() {
   const uint64_t change_count = view_change_count;
   const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
   if (attributes && node_.kernel_size != SizeBounds{attributes->size, attributes->size}) {
@@ -112,7 +118,7 @@ Task<> KernelSize::verify_size() {
 Task<> KernelSize::prepare_lock_reply() {
   // The size is unknown after a restart.
   if (verified_view_change_count_ != view_change_count || node_.kernel_size.max == INT64_MAX) {
-    co_await verify_size();
+    co_await update_size_if_stale();
   }
 }
 
@@ -453,7 +459,15 @@ Task<> KernelSize::lower_size_by_getattr() {
 
 void KernelSize::restore_append_offsets(SizeBounds append_offsets) {
   set_append_offsets(append_offsets);
-  record_unlocked_reply(append_offsets.min);
+  channel_.invalidate_attributes(node_.id);
+  add_possible_size(append_offsets.min);
+  awaits_restored_update_ = true;
+}
+
+Task<> KernelSize::update_restored_size() {
+  if (std::exchange(awaits_restored_update_, false)) {
+    co_await tasks_.run(update_size_if_stale());
+  }
 }
 
 void KernelSize::set_append_offsets(SizeBounds offsets) {

@@ -32,10 +32,16 @@ class KernelSize final : public KernelFile {
   KernelSize(FileSystem& file_system, Notifier& notifier, SizeChannel& channel,
              const KernelNode& node, ConnectionState& connection);
 
-  // Starts an update of the size, of which an earlier process has recorded only `append_offsets`.
+  // An earlier process has recorded only `append_offsets` of the size. update_restored_size must
+  // follow. A request that depends on the size does not wait for that, and starts its own update.
   void restore_append_offsets(SizeBounds append_offsets);
+  // The object may be destroyed meanwhile.
+  Task<> update_restored_size();
+  bool awaits_restored_update() const { return awaits_restored_update_; }
+  Task<> update_size_if_stale();
 
   Task<> update_size() override;
+  // Leaves a restored size to update_restored_size.
   Task<> verify_size() override;
   Task<> wait_for_write_call() override;
   void record_announcing_change() override;
@@ -185,6 +191,7 @@ class KernelSize final : public KernelFile {
   uint64_t own_request_count_ = 0;
   uint64_t write_request_count_ = 0;
   bool has_update_failed_ = false;
+  bool awaits_restored_update_ = false;
   uint64_t verified_view_change_count_ = 0;
   std::shared_ptr<std::atomic<pid_t>> seek_helper_id_;
   bool is_delaying_replies_ = false;  // For that helper.

@@ -1,6 +1,12 @@
 #include "fuse/coherence/kernel_sizes.h"
 
 namespace tandemfs {
+namespace {
+
+// Each update starts a thread and makes requests, and a caller's request queues behind all of them.
+constexpr size_t kMaxRestoredUpdateCount = 4;
+
+}  // namespace
 
 KernelSize* KernelSizes::find_size(NodeId node) {
   const auto found = sizes_.find(node);
@@ -22,6 +28,29 @@ void KernelSizes::record_release(NodeId node, uint64_t handle) {
     sizes_.erase(node);
   } else {
     get_size(node).record_release(handle);
+  }
+}
+
+void KernelSizes::restore_sizes(const std::map<NodeId, SizeBounds>& append_offsets) {
+  for (const auto& [node, offsets] : append_offsets) {
+    get_size(node).restore_append_offsets(offsets);
+    restored_nodes_.push_back(node);
+  }
+  while (restore_scope_.get_task_count() < kMaxRestoredUpdateCount) {
+    restore_scope_.spawn(update_restored_sizes());
+  }
+}
+
+Task<> KernelSizes::update_restored_sizes() {
+  while (!restored_nodes_.empty()) {
+    const NodeId node = restored_nodes_.back();
+    restored_nodes_.pop_back();
+    if (KernelSize* const size = find_size(node)) {
+      const InodeId inode = nodes_.get_node(node).inode;
+      co_await size->update_restored_size();
+      co_await permissions_.update_owner(inode, /*skipped_id=*/0);
+      co_await sleep_for(Duration::zero());  // Current sizes must not delay the heartbeats.
+    }
   }
 }
 

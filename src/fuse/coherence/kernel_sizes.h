@@ -3,6 +3,7 @@
 // The KernelSize of each open file of a mount, and the size bounds of its other nodes.
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "fuse/coherence/kernel_permissions.h"
 #include "fuse/coherence/kernel_size.h"
@@ -29,6 +30,10 @@ class KernelSizes {
   // Requires that `node` is open.
   KernelSize& get_size(NodeId node) { return *sizes_.at(node); }
 
+  // Restores the append offsets of open files, and updates their sizes and owners in the
+  // background.
+  void restore_sizes(const std::map<NodeId, SizeBounds>& append_offsets);
+
   // The kernel may take `attributes` from a reply.
   void record_reply(NodeId node, const Attributes& attributes);
   // Serves GETATTR. Only that of lseek has a handle, and its caller holds i_rwsem.
@@ -41,6 +46,7 @@ class KernelSizes {
  private:
   Task<Result<Attributes>> read_reply_attributes(NodeId node);
   KernelSize* find_size(NodeId node);
+  Task<> update_restored_sizes();
 
   FileSystem& file_system_;
   const NodeTable& nodes_;
@@ -49,6 +55,8 @@ class KernelSizes {
   SizeChannel channel_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<KernelSize>> sizes_;
   KernelPermissions permissions_;
+  std::vector<NodeId> restored_nodes_;  // Their updates have not started.
+  TaskScope restore_scope_;
 };
 
 }  // namespace tandemfs

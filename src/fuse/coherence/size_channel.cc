@@ -24,6 +24,7 @@ std::counting_semaphore<> read_thread_slots(kMaxThreadCount);
 std::counting_semaphore<> handle_thread_slots(kMaxThreadCount);
 
 Counter size_update_count("fuse.size_updates");
+Counter finished_size_update_count("fuse.finished_size_updates");
 
 Result<uint64_t> set_marker_time(int64_t time_ns, const FileDescriptor& file) {
   const timespec times[] = {{0, UTIME_OMIT},
@@ -81,6 +82,7 @@ Task<bool> SizeChannel::request_attributes(NodeId node) {
         spdlog::warn("cannot update the kernel's file sizes through the mount point: {}",
                      result.error().to_string());
       }
+      finished_size_update_count.add();
       co_return result.has_value();
     }
     co_await sleep_for(kMissingInodeRetryInterval);

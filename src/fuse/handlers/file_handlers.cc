@@ -133,7 +133,7 @@ Task<Status> open_file(MountContext& context, Request& request) {
       record_release(context, node, file.fh);
     }
   };
-  co_await kernel_size.verify_size();
+  co_await kernel_size.update_size_if_stale();
   is_open = request.try_reply(get_struct_bytes(file));
   co_return {};
 }

@@ -276,9 +276,7 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
       restore_open_file(context, *handle);
     }
   }
-  for (const auto& [node, offsets] : append_offsets) {
-    context.kernel_sizes.get_size(node).restore_append_offsets(offsets);
-  }
+  context.kernel_sizes.restore_sizes(append_offsets);
   for (RequestRecord* const request : answered_creates) {
     creates.restore_create(*request);
   }
