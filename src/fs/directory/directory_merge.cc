@@ -10,6 +10,10 @@ namespace {
 
 Counter merge_count("fs.directory_merges");
 
+// Of one transaction that empties a directory for its removal. Their reads run in parallel.
+constexpr size_t kMaxMergedBucketCount = 48;
+static_assert(kMaxMergedBucketCount + 1 <= SlotAllocator::kMaxFreedRunCount);
+
 using Path = std::vector<DirectoryNode>;
 using Children = std::vector<DirectoryChild>;
 
@@ -69,9 +73,48 @@ Status collapse_index(const Directory& directory, Path& path, size_t level, Dire
   return {};
 }
 
-// Returns false if the bucket at the end of `path` is the root or is not empty.
-Result<bool> merge_bucket(const Directory& directory, Path& path) {
-  const DirectoryNode& bucket = path.back();
+// Frees the empty buckets at the start of `siblings`, and extends the range and the changes of
+// their predecessor `removed` over them. Returns their count.
+Result<size_t> free_empty_siblings(const Directory& directory, const DirectoryNode& root,
+                                   std::span<const DirectoryChild> siblings,
+                                   DirectoryNode& removed) {
+  Transaction& transaction = directory.get_transaction();
+  siblings = {siblings.begin(), std::ranges::find_if(siblings, [](const DirectoryChild& child) {
+                return child.is_index;
+              })};
+  Status status;
+  for (const DirectoryChild& child : siblings) {
+    const auto image =
+        transaction.read_locked_image(get_child_resource(child), LockMode::kExclusive, kBlockBytes);
+    if (!image && image.error().code == kRestart) {
+      status = make_error(kRestart);
+    }
+  }
+  TRY(status);
+  size_t freed_count = 0;
+  for (const DirectoryChild& child : siblings) {
+    const DirectoryView bucket = TRY(directory.read_child(child, LockMode::kExclusive));
+    if (!bucket.items.empty()) {
+      break;
+    }
+    if (bucket.first_hash != removed.last_hash + 1) {
+      return report_corrupt_page(child.address);
+    }
+    ChangeSummary changes{root.change_time_ns};
+    changes.add_changes(get_bucket_changes(removed));
+    changes.add_changes(get_bucket_changes(bucket));
+    set_bucket_changes(removed, changes);
+    removed.last_hash = bucket.last_hash;
+    transaction.free_page(bucket.resource, child.address, ChunkKind::kPages);
+    ++freed_count;
+  }
+  return freed_count;
+}
+
+// Merges the bucket at the end of `path` and the empty ones after it, at most `max_count` in all.
+// Returns false if that bucket is the root or is not empty.
+Result<bool> merge_buckets(const Directory& directory, Path& path, size_t max_count) {
+  DirectoryNode& bucket = path.back();
   if (path.size() == 1 || !bucket.items.empty()) {
     return false;
   }
@@ -88,7 +131,14 @@ Result<bool> merge_bucket(const Directory& directory, Path& path) {
     return report_corrupt_page(parent.get_address());
   }
   const size_t index = find_child_index(children, bucket.first_hash);
-  children.erase(children.begin() + static_cast<ptrdiff_t>(index));
+  // The parent keeps at least one child.
+  const size_t sibling_count =
+      std::min({max_count - 1, children.size() - index - 1, children.size() - 2});
+  const size_t merged_count =
+      1 + TRY(free_empty_siblings(directory, path.front(),
+                                  std::span(children).subspan(index + 1, sibling_count), bucket));
+  const auto first_merged = children.begin() + static_cast<ptrdiff_t>(index);
+  children.erase(first_merged, first_merged + static_cast<ptrdiff_t>(merged_count));
   children.front().first_hash = parent.first_hash;
   TRY(merge_range(directory, path.front(), children[index == 0 ? 0 : index - 1], bucket));
   transaction.free_page(bucket.resource, bucket.get_address(), ChunkKind::kPages);
@@ -98,12 +148,13 @@ Result<bool> merge_bucket(const Directory& directory, Path& path) {
     parent.items = encode_children(children);
     parent.store_page(transaction);
   }
-  transaction.run_after_commit([] { merge_count.add(); });
+  transaction.run_after_commit([merged_count] { merge_count.add(merged_count); });
   return true;
 }
 
 Task<Status> merge_empty_buckets(DirectoryContext& session, InodeId id, uint64_t hash,
-                                 int64_t max_change_time_ns = INT64_MAX, bool merges_run = true) {
+                                 int64_t max_change_time_ns, bool merges_run,
+                                 size_t max_step_count) {
   return restructure_directory(session, id, [=](const Directory& directory) -> Result<bool> {
     // A listing's merges take seconds. They end if other nodes have begun to write meanwhile.
     if (max_change_time_ns != INT64_MAX) {
@@ -117,7 +168,7 @@ Task<Status> merge_empty_buckets(DirectoryContext& session, InodeId id, uint64_t
     if (path.back().contention_time_ns > max_change_time_ns) {
       return true;
     }
-    const bool has_merged = TRY(merge_bucket(directory, path));
+    const bool has_merged = TRY(merge_buckets(directory, path, max_step_count));
     return !has_merged || !merges_run;
   });
 }
@@ -139,8 +190,8 @@ Task<> run_pending_merges(DirectoryContext& session, InodeId id) {
     }
     const bool merges_run = merge.mapped() == INT64_MAX || hashes.empty();
     // The only failure is corruption, which has been logged.
-    std::ignore =
-        co_await merge_empty_buckets(session, id, merge.key(), merge.mapped(), merges_run);
+    std::ignore = co_await merge_empty_buckets(session, id, merge.key(), merge.mapped(), merges_run,
+                                               /*max_step_count=*/1);
   }
   session.pending_merges.erase(id);
 }
@@ -167,7 +218,8 @@ Status require_empty_directory(const Directory& directory) {
   Transaction& transaction = directory.get_transaction();
   return transaction.restart_after(
       [&session = transaction.get_session<DirectoryContext>(), id = directory.inode.id] {
-        return merge_empty_buckets(session, id, 0);
+        return merge_empty_buckets(session, id, 0, INT64_MAX, /*merges_run=*/true,
+                                   kMaxMergedBucketCount);
       });
 }
 

@@ -166,6 +166,37 @@ TEST_F(LargeDirectoryStallTest, NoRemovalStarvesAfterEachNodeHasPolledTheDirecto
   EXPECT_LE(longest_change / 1ms, 1000);
 }
 
+TEST_F(LargeDirectoryStallTest, RemovalOfAnEmptiedDirectoryReadsItsBucketsInParallel) {
+  constexpr size_t kNameCount = 20'000;
+  change_names(/*node_count=*/2, Change::kCreate, kNameCount);
+  change_names(/*node_count=*/2, Change::kRemove, kNameCount);
+  clear_caches();
+  const uint64_t initial_merge_count = get_counter("fs.directory_merges");
+  const Duration start_time = simulator.get_elapsed_time();
+  ASSERT_TRUE(remove_directory(0, root, "directory"));
+  const uint64_t bucket_count = get_counter("fs.directory_merges") - initial_merge_count;
+  ASSERT_GT(bucket_count, 300);
+  // A read takes at least 0.5 ms.
+  EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1ms, bucket_count / 3);
+}
+
+TEST_F(LargeDirectoryStallTest, FailedRemovalOfAnAlmostEmptiedDirectoryKeepsItsNamesAndTime) {
+  constexpr size_t kNameCount = 6000;
+  change_names(/*node_count=*/2, Change::kCreate, kNameCount);
+  change_names(/*node_count=*/2, Change::kRemove, kNameCount - 2);
+  const int64_t time_ns = get_attributes(2, directory).modification_time_ns;
+  EXPECT_EQ(get_error(remove_directory(0, root, "directory")), ENOTEMPTY);
+  clear_caches();
+  EXPECT_EQ(get_attributes(2, directory).modification_time_ns, time_ns);
+  for (const uint32_t node : {0, 1}) {
+    for (const size_t index : {kNameCount - 2, kNameCount - 1}) {
+      EXPECT_EQ(get_error(remove_directory(0, root, "directory")), ENOTEMPTY);
+      EXPECT_TRUE(run(node, remove_name(node, index)));
+    }
+  }
+  EXPECT_TRUE(remove_directory(0, root, "directory"));
+}
+
 TEST_F(LargeDirectoryStallTest, StatOfASmallDirectoryWaitsOnlyForAWritersRecovery) {
   EXPECT_LE(measure_stat_after_crash(500) / 1ms, kMaxStall / 1ms);
 }
