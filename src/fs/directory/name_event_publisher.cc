@@ -9,8 +9,9 @@ using namespace std::chrono_literals;
 
 // A busy writer sends 25 batches a second, and an event waits for at most this long.
 constexpr Duration kBatchInterval = 40ms;
-// An empty batch finds out that an idle directory has no watcher any more.
-constexpr Duration kProbeInterval = 10s;
+// An empty batch finds out that an idle directory has no watcher any more. Every node sends
+// those for every watch of the cluster, so the interval grows with the watch's age.
+constexpr Duration kMinProbeInterval = 10s;
 // Leaves a margin for clocks of different rates.
 constexpr Duration kMaxDeliveryDelay = kEventOrderWindow * 3 / 4;
 constexpr size_t kMaxQueuedBatchCount = 64;
@@ -76,8 +77,9 @@ Task<> NameEventPublisher::publish_changes(InodeId id,
                                            std::shared_ptr<WatchedDirectory> directory) {
   const auto has_news = [&] { return !directory->batches.empty() || directory->has_loss; };
   const auto has_full_batch = [&] { return directory->batches.size() > 1; };
-  while (true) {
-    co_await directory->state_changed.wait_for_condition(has_news, get_time() + kProbeInterval);
+  for (const Instant announcement_time = get_time();;) {
+    const Duration probe_interval = std::max(kMinProbeInterval, get_time() - announcement_time);
+    co_await directory->state_changed.wait_for_condition(has_news, get_time() + probe_interval);
     const Instant start_time = get_time();
     const uint64_t announcement_count = directory->announcement_count;
     const bool has_subscriber = co_await publish_batch(id, *directory);

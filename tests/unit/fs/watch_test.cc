@@ -116,6 +116,15 @@ TEST_F(WatchTest, WritersStopSendingAfterTheWatchHasEnded) {
   EXPECT_EQ(get_counter("fs.watch_batches"), batch_count);
 }
 
+TEST_F(WatchTest, IdleWatchCausesEverFewerMessages) {
+  simulator.run_for(6min);
+  const uint64_t batch_count = get_counter("fs.watch_batches");
+  simulator.run_for(3min);
+  EXPECT_EQ(get_counter("fs.watch_batches"), batch_count);
+  create_file(0, directory, "name");
+  EXPECT_THAT(take_events(), ElementsAre(make_addition("name")));
+}
+
 TEST_F(WatchTest, SlowReaderGetsOneRescan) {
   is_reading = false;
   const std::array names{std::string(255, 'a'), std::string(255, 'b')};
