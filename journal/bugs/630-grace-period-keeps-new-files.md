@@ -15,4 +15,4 @@ With five crashes, the original case had no error, a stall of 0.8 s and a peak o
 
 **Cost.** 8 bytes for each orphan.
 
-**Remainder.** Each kept orphan still has a task. A node that removes more than 241,264 older files within one grace period waits for its end.
+Each kept orphan still had a task, until [950](950-kept-orphans-fill-the-table.md).

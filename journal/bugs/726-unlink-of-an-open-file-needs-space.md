@@ -26,4 +26,4 @@ Two set-ups that filled the table until an unlink failed now require all unlinks
 
 **Cost.** The first linked orphan sets the feature bit 0x200, after which 502501e2 refuses the volume. A node that joins reads the linked inodes one at a time.
 
-**What remains.** While another node is paused and still connected, removals of older files free nothing, because it may have them open and cannot be asked. Each takes memory, so they fail after about 240,000.
+**What remains.** While another node is paused and still connected, removals of older files free nothing, because it may have them open and cannot be asked. Each took memory, so they failed after about 240,000, until [950](950-kept-orphans-fill-the-table.md).

@@ -122,6 +122,5 @@ using OrphanPage = Page<PageType::kOrphans, OrphanFields, Orphan>;
 using OrphanOverflowPage = Page<PageType::kOrphanOverflow, OrphanFields, Orphan>;
 // Bounds a node's memory, and the reads when it joins.
 inline constexpr size_t kMaxOrphanOverflowPageCount = 8192;
-inline constexpr size_t kMaxLinkedOrphanCount = kMaxOrphanOverflowPageCount * OrphanPage::kCapacity;
 
 }  // namespace tandemfs

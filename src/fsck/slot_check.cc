@@ -66,8 +66,7 @@ Task<Status> read_linked_orphans(CheckContext& context, uint64_t queue_address, 
                       queue_address);
   }
   for (std::set<uint64_t> visited_addresses; address != 0;) {
-    if (visited_addresses.size() == kMaxLinkedOrphanCount ||
-        !visited_addresses.insert(address).second ||
+    if (!visited_addresses.insert(address).second ||
         !is_unit_address(context.superblock, ChunkKind::kInodes, address)) {
       context.add_error("the linked orphans of free queue {:#x} have the invalid link {:#x}",
                         queue_address, address);

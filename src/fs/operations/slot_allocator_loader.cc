@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/counter.h"
 #include "format/inode_pages.h"
@@ -41,29 +40,6 @@ Result<PageT> decode_runs(OperationContext& session, ByteSpan bytes, uint64_t ad
   return page;
 }
 
-// Needs no inode's lock: the links were at home before the slot allocator's lock was granted, and
-// no holder of an inode's lock changes one.
-Task<Result<std::vector<Orphan>>> load_linked_orphans(OperationContext& session, uint32_t slot,
-                                                      uint64_t address) {
-  std::vector<Orphan> orphans;
-  std::set<uint64_t> visited_addresses;
-  while (address != 0) {
-    if (orphans.size() == kMaxLinkedOrphanCount || !visited_addresses.insert(address).second ||
-        !is_unit_address(session.superblock, ChunkKind::kInodes, address)) {
-      co_return report_corrupt_page(session.superblock.get_free_queue_address(slot));
-    }
-    const Bytes sector = CO_TRY(co_await read_blocks(session, address, kSectorBytes));
-    const InodePage inode = CO_TRY(decode_page<InodePage>(session, sector, address));
-    if (inode.link_count != 0) {
-      co_return report_corrupt_page(address);
-    }
-    orphans.push_back({address, inode.generation, S_ISDIR(inode.mode)});
-    address = inode.get_orphan_link();
-  }
-  std::ranges::reverse(orphans);
-  co_return orphans;
-}
-
 Task<Result<OrphanTable>> load_orphan_table(OperationContext& session, uint32_t slot,
                                             uint64_t page_count, uint64_t linked_orphan_address) {
   const Superblock& superblock = session.superblock;
@@ -96,13 +72,33 @@ Task<Result<OrphanTable>> load_orphan_table(OperationContext& session, uint32_t 
   }
   std::ranges::reverse(overflow_addresses);
   std::ranges::reverse(std::span(pages).last(overflow_addresses.size()));
-  std::vector<Orphan> linked_orphans =
-      CO_TRY(co_await load_linked_orphans(session, slot, linked_orphan_address));
   co_return OrphanTable(superblock, slot, std::move(pages), std::move(overflow_addresses),
-                        std::move(linked_orphans));
+                        linked_orphan_address);
 }
 
 }  // namespace
+
+// Needs no inode's lock, because no holder of one changes the link.
+Task<Result<std::vector<LinkedOrphan>>> read_linked_orphans(OperationContext& session,
+                                                            const OrphanTable& table,
+                                                            uint64_t address, size_t max_count) {
+  std::vector<LinkedOrphan> orphans;
+  while (address != 0 && !table.is_loaded(address) && orphans.size() < max_count) {
+    if (!is_unit_address(session.superblock, ChunkKind::kInodes, address) ||
+        std::ranges::count(orphans, address,
+                           [](const LinkedOrphan& linked) { return linked.orphan.address; }) != 0) {
+      co_return report_corrupt_page(address);
+    }
+    const Bytes sector = CO_TRY(co_await read_blocks(session, address, kSectorBytes));
+    const InodePage inode = CO_TRY(decode_page<InodePage>(session, sector, address));
+    if (inode.link_count != 0) {
+      co_return report_corrupt_page(address);
+    }
+    orphans.push_back({{address, inode.generation, S_ISDIR(inode.mode)}, inode.get_orphan_link()});
+    address = inode.get_orphan_link();
+  }
+  co_return orphans;
+}
 
 Task<Result<std::unique_ptr<SlotAllocator>>> load_slot_allocator(OperationContext& session,
                                                                  uint32_t slot) {

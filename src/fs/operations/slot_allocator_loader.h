@@ -13,4 +13,10 @@ namespace tandemfs {
 Task<Result<std::unique_ptr<SlotAllocator>>> load_slot_allocator(OperationContext& session,
                                                                  uint32_t slot);
 
+// Follows the links from `address`, up to an orphan that `table` has loaded. The inodes must have
+// been written home since they were linked.
+Task<Result<std::vector<LinkedOrphan>>> read_linked_orphans(OperationContext& session,
+                                                            const OrphanTable& table,
+                                                            uint64_t address, size_t max_count);
+
 }  // namespace tandemfs

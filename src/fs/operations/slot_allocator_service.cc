@@ -38,6 +38,7 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
 constexpr Duration kDereferenceTimeout = milliseconds(100);
 // Long enough for another node's kernel to forget an inode on request.
 constexpr Duration kOrphanProgressTimeout = milliseconds(150);
+constexpr Duration kLinkedOrphanPollInterval = milliseconds(100);
 // Keeps the broadcasts of all slot allocators below a shard's limit.
 constexpr size_t kMaxConcurrentQueryCount = 128;
 constexpr size_t kMaxConcurrentGrowthCount = 256;
@@ -110,9 +111,7 @@ SlotAllocatorService::SlotAllocatorService(OperationContext& session, SlotAlloca
       slot_allocator.on_orphan_added(index, orphan, /*admission_hash=*/0);
     }
   }
-  for (const Orphan& orphan : slot_allocator.orphans.get_linked_orphans()) {
-    slot_allocator.on_orphan_added(OrphanTable::kLinkedPageIndex, orphan, /*admission_hash=*/0);
-  }
+  scope_.spawn(drain_linked_orphans());
   scope_.spawn(advance_restored_epoch());
   scope_.spawn(sweep_orphans());
   scope_.spawn(drain_free_queue());
@@ -271,6 +270,67 @@ Task<> SlotAllocatorService::grow_orphan_table() {
       slot_allocator_.orphans.is_growth_blocked = true;
       slot_allocator_.orphan_removed.notify_all();
       co_await sleep_for(kRetryDelay);
+    }
+  }
+}
+
+bool SlotAllocatorService::has_pending_unloaded_orphans() const {
+  const OrphanTable& orphans = slot_allocator_.orphans;
+  return orphans.get_unloaded_address() != 0 && !has_link_read_failed_ &&
+         !is_reclaim_paused_for(kConnectedNode) &&
+         (!slot_allocator_.is_orphan_table_pinned() || orphans.may_load_orphan());
+}
+
+Task<Status> SlotAllocatorService::load_linked_orphans() {
+  OrphanTable& orphans = slot_allocator_.orphans;
+  const uint64_t address = orphans.get_unloaded_address();
+  if (address != next_link_) {
+    co_await session_.journal->write_all_home();
+  }
+  const std::vector<LinkedOrphan> loaded =
+      CO_TRY(co_await read_linked_orphans(session_, orphans, address, OrphanPage::kCapacity));
+  next_link_ = 0;
+  if (address == orphans.get_unloaded_address()) {
+    orphans.add_loaded_orphans(loaded);
+    next_link_ = orphans.is_loaded(loaded.back().link) ? 0 : loaded.back().link;
+    for (const LinkedOrphan& linked : loaded) {
+      slot_allocator_.on_orphan_added(OrphanTable::kLinkedPageIndex, linked.orphan,
+                                      /*admission_hash=*/0);
+    }
+  }
+  co_return {};
+}
+
+// The free entries of the table pace the loading. If referenced orphans leave none, the closed
+// ones further down must still lose their blocks.
+Task<> SlotAllocatorService::drain_linked_orphans() {
+  const OrphanTable& orphans = slot_allocator_.orphans;
+  const auto move_orphans = [](Transaction& transaction) -> Status {
+    transaction.slot_allocator_changes.moves_linked_orphans = true;
+    return {};
+  };
+  for (;;) {
+    const uint64_t top_address = orphans.get_linked_orphan_address();
+    const bool has_entry = slot_allocator_.has_unreserved_orphan_entry();
+    if (top_address == 0) {
+      co_await slot_allocator_.orphan_linked.wait();
+    } else if (has_entry && orphans.is_loaded(top_address)) {
+      if (!co_await run_transaction(session_, move_orphans, &slot_allocator_)) {
+        co_await sleep_for(kRetryDelay);
+      }
+    } else if (is_in_grace_period()) {
+      needs_restored_epoch_.set();
+      co_await grace_period_changed_.wait();
+    } else if (has_pending_unloaded_orphans() &&
+               (has_entry || slot_allocator_.is_orphan_table_pinned())) {
+      // A corrupt orphan keeps the older ones for fsck.
+      has_link_read_failed_ = !co_await load_linked_orphans();
+      if (has_link_read_failed_) {
+        co_await sleep_for(kMaxRetryDelay);
+        has_link_read_failed_ = false;
+      }
+    } else {
+      co_await sleep_for(kLinkedOrphanPollInterval);
     }
   }
 }
@@ -502,6 +562,7 @@ Task<bool> SlotAllocatorService::release_space_for_shortage() {
     --shortage_count_;
     end_release();
   };
+  const bool has_unloaded_orphans = has_pending_unloaded_orphans();
   bool is_complete = true;
   const uint64_t last_id = last_collection_id_;
   uint64_t previous_id = 0;
@@ -521,7 +582,7 @@ Task<bool> SlotAllocatorService::release_space_for_shortage() {
   }
   co_await queries.join();
   co_await release_unused_space();
-  co_return is_complete;
+  co_return is_complete && !has_unloaded_orphans;
 }
 
 Task<> SlotAllocatorService::release_unused_space() {
@@ -533,7 +594,8 @@ Task<> SlotAllocatorService::release_unused_space() {
 }
 
 Task<> SlotAllocatorService::wait_until_empty() {
-  while (slot_allocator_.get_orphan_count() > 0) {
+  while (slot_allocator_.get_orphan_count() > 0 ||
+         slot_allocator_.orphans.get_linked_orphan_address() != 0) {
     co_await slot_allocator_.orphan_removed.wait();
   }
   while (slot_allocator_.orphans.has_overflow_pages() &&

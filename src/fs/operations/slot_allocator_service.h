@@ -48,6 +48,11 @@ class SlotAllocatorService {
   template <typename T>
   Task<> wait_as_referenced(Task<T> wait);
   Task<> grow_orphan_table();
+  // Loads the linked orphans, starts their collections and moves them into the table.
+  Task<> drain_linked_orphans();
+  Task<Status> load_linked_orphans();
+  // Whether orphans that are not loaded will be, without a change of any node's references.
+  bool has_pending_unloaded_orphans() const;
   // Whether a node that has lost its locks may be about to restore its references.
   bool is_in_grace_period() const;
   // Whether no node has been admitted or expelled since the creation of the orphan's inode. Every
@@ -99,6 +104,8 @@ class SlotAllocatorService {
   // The orphans that no node references, by address, each waiting for the next sweep.
   std::map<uint64_t, WaitQueue> unreferenced_orphans_;
   Event has_unreferenced_orphans_;
+  bool has_link_read_failed_ = false;  // The latest attempt.
+  uint64_t next_link_ = 0;             // Of the orphan that was loaded last.
   uint64_t started_drain_count_ = 0;
   uint64_t finished_drain_count_ = 0;
   WaitQueue drain_finished_;

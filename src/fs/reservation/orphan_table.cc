@@ -2,16 +2,26 @@
 
 #include <utility>
 
+#include "base/check.h"
+
 namespace tandemfs {
+namespace {
+
+// Any transaction can move linked orphans, and its record must stay small.
+constexpr size_t kMaxMovedPageCount = 4;
+
+}  // namespace
 
 OrphanTable::OrphanTable(const Superblock& superblock, uint32_t slot, std::vector<OrphanPage> pages,
-                         std::vector<uint64_t> overflow_addresses,
-                         std::vector<Orphan> linked_orphans)
+                         std::vector<uint64_t> overflow_addresses, uint64_t linked_orphan_address)
     : table_address_(superblock.get_orphan_page_address(slot, 0)),
       max_slot_page_count_(superblock.get_orphan_table_page_count()),
       pages_(std::move(pages)),
       overflow_addresses_(std::move(overflow_addresses)),
-      linked_orphans_(std::move(linked_orphans)) {
+      linked_orphan_address_(linked_orphan_address) {
+  if (linked_orphan_address != 0) {
+    unloaded_addresses_.push_back(linked_orphan_address);
+  }
   for (size_t index = 0; index < pages_.size(); ++index) {
     orphan_count_ += pages_[index].items.size();
     if (pages_[index].items.size() < OrphanPage::kCapacity) {
@@ -21,8 +31,7 @@ OrphanTable::OrphanTable(const Superblock& superblock, uint32_t slot, std::vecto
 }
 
 bool OrphanTable::needs_growth() const {
-  return get_unreferenced_capacity() < get_slot_capacity() / 2 &&
-         overflow_addresses_.size() < kMaxOrphanOverflowPageCount;
+  return get_unreferenced_capacity() < get_slot_capacity() / 2 && !has_max_capacity();
 }
 
 bool OrphanTable::can_shrink() const {
@@ -46,18 +55,42 @@ size_t OrphanTable::add_orphan(const Orphan& orphan, const PageWriter& write_pag
   return index;
 }
 
-// The linked orphans stand for the overflow pages that are missing, and have the same bound.
-bool OrphanTable::may_link_orphan() const {
-  return is_growth_blocked &&
-         overflow_addresses_.size() * OrphanPage::kCapacity + linked_orphans_.size() <
-             kMaxLinkedOrphanCount;
+// The loaded orphans stand for the overflow pages that are missing, and have the same bound.
+bool OrphanTable::may_load_orphan() const {
+  return overflow_addresses_.size() * OrphanPage::kCapacity + loaded_orphans_.size() <
+         kMaxOrphanOverflowPageCount * OrphanPage::kCapacity;
+}
+
+void OrphanTable::link_orphan(const Orphan& orphan, bool is_loaded) {
+  const uint64_t link = std::exchange(linked_orphan_address_, orphan.address);
+  if (is_loaded) {
+    loaded_orphans_[orphan.address] = {orphan, link};
+  } else if (link != 0 && link == get_unloaded_address()) {
+    unloaded_addresses_.back() = orphan.address;
+  } else {
+    unloaded_addresses_.push_back(orphan.address);
+  }
+}
+
+void OrphanTable::add_loaded_orphans(std::span<const LinkedOrphan> orphans) {
+  CHECK(orphans.front().orphan.address == get_unloaded_address());
+  unloaded_addresses_.pop_back();
+  for (const LinkedOrphan& linked : orphans) {
+    loaded_orphans_[linked.orphan.address] = linked;
+  }
+  if (const uint64_t link = orphans.back().link; link != 0 && !is_loaded(link)) {
+    unloaded_addresses_.push_back(link);
+  }
 }
 
 void OrphanTable::move_linked_orphans(size_t max_size, const PageWriter& write_page) {
   std::set<size_t> changed_indexes;
-  for (; !linked_orphans_.empty() && size() < max_size; linked_orphans_.pop_back()) {
-    const size_t index = insert_entry(linked_orphans_.back());
-    moved_page_indexes_[linked_orphans_.back().address] = index;
+  while (is_loaded(linked_orphan_address_) && size() < max_size &&
+         changed_indexes.size() < kMaxMovedPageCount) {
+    const LinkedOrphan top = loaded_orphans_.extract(linked_orphan_address_).mapped();
+    linked_orphan_address_ = top.link;
+    const size_t index = insert_entry(top.orphan);
+    moved_page_indexes_[top.orphan.address] = index;
     changed_indexes.insert(index);
   }
   for (const size_t index : changed_indexes) {

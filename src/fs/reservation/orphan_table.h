@@ -7,6 +7,9 @@
 // If the volume has no space for an overflow page, further orphans are linked through their inodes.
 // That list is a stack, so no link ever changes. Its top moves into the next free entry of the
 // table, and only then can that inode be freed.
+//
+// A linked orphan need not be in memory. Those that cannot be freed for a long time are linked
+// without being loaded, so that only the volume's size limits their number.
 
 #include <functional>
 #include <map>
@@ -25,6 +28,11 @@ inline InodeId get_inode_id(const Orphan& orphan) {
   return {orphan.address / kSectorBytes, orphan.generation, orphan.is_directory != 0};
 }
 
+struct LinkedOrphan {
+  Orphan orphan;
+  uint64_t link = 0;  // InodeFields::get_orphan_link.
+};
+
 class OrphanTable {
  public:
   // Stands for the page index of a linked orphan. See find_page_index.
@@ -32,7 +40,7 @@ class OrphanTable {
 
   // `pages` ends with the overflow pages, oldest first, which are at `overflow_addresses`.
   OrphanTable(const Superblock& superblock, uint32_t slot, std::vector<OrphanPage> pages,
-              std::vector<uint64_t> overflow_addresses, std::vector<Orphan> linked_orphans = {});
+              std::vector<uint64_t> overflow_addresses, uint64_t linked_orphan_address = 0);
 
   // Without the linked orphans.
   size_t size() const { return orphan_count_; }
@@ -45,6 +53,10 @@ class OrphanTable {
   }
   bool has_overflow_pages() const { return !overflow_addresses_.empty(); }
 
+  bool has_max_capacity() const {
+    return overflow_addresses_.size() == kMaxOrphanOverflowPageCount;
+  }
+
   bool needs_growth() const;
   bool can_shrink() const;
 
@@ -55,15 +67,20 @@ class OrphanTable {
   // Returns the page's address, which the caller frees. Requires can_shrink().
   uint64_t remove_overflow_page(const PageWriter& write_page);
 
-  // Oldest first.
-  const std::vector<Orphan>& get_linked_orphans() const { return linked_orphans_; }
-  // FreeQueueFields::linked_orphan_address.
-  uint64_t get_linked_orphan_address() const {
-    return linked_orphans_.empty() ? 0 : linked_orphans_.back().address;
+  // FreeQueueFields::linked_orphan_address: the top of the stack.
+  uint64_t get_linked_orphan_address() const { return linked_orphan_address_; }
+  bool is_loaded(uint64_t linked_address) const { return loaded_orphans_.contains(linked_address); }
+  // The newest linked orphan that is not loaded, or 0.
+  uint64_t get_unloaded_address() const {
+    return unloaded_addresses_.empty() ? 0 : unloaded_addresses_.back();
   }
-  bool may_link_orphan() const;
-  void link_orphan(const Orphan& orphan) { linked_orphans_.push_back(orphan); }
-  // Moves linked orphans into the table until that has `max_size` entries.
+  bool may_load_orphan() const;
+  bool may_link_orphan() const { return is_growth_blocked && may_load_orphan(); }
+  void link_orphan(const Orphan& orphan, bool is_loaded);
+  // `orphans` follow the links from get_unloaded_address(), and none of them is loaded.
+  void add_loaded_orphans(std::span<const LinkedOrphan> orphans);
+  // Moves loaded orphans from the top of the stack into the table, until that has `max_size`
+  // entries or a few pages have changed.
   void move_linked_orphans(size_t max_size, const PageWriter& write_page);
   // Resolves kLinkedPageIndex. Returns nullopt while the orphan is linked.
   std::optional<size_t> find_page_index(const Orphan& orphan, size_t page_index) const;
@@ -87,7 +104,10 @@ class OrphanTable {
   std::vector<uint64_t> overflow_addresses_;
   std::set<size_t> unfilled_pages_;
   size_t orphan_count_ = 0;
-  std::vector<Orphan> linked_orphans_;
+  uint64_t linked_orphan_address_;
+  std::map<uint64_t, LinkedOrphan> loaded_orphans_;  // By address.
+  // The newest orphan of each part of the stack that is not loaded, from the bottom.
+  std::vector<uint64_t> unloaded_addresses_;
   std::map<uint64_t, size_t> moved_page_indexes_;  // Of formerly linked orphans, by address.
 };
 

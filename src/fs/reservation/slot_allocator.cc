@@ -198,9 +198,12 @@ void SlotAllocator::apply_changes(std::vector<Claim>& claims, const SlotAllocato
   }
   if (changes.orphan_link) {
     CHECK(*changes.orphan_link == linked_orphan_address);
-    orphans.link_orphan(*changes.added_orphan);
-    on_orphan_added(OrphanTable::kLinkedPageIndex, *changes.added_orphan,
-                    changes.orphan_admission_hash);
+    orphans.link_orphan(*changes.added_orphan, !changes.is_added_orphan_unloaded);
+    orphan_linked.notify_all();
+    if (!changes.is_added_orphan_unloaded) {
+      on_orphan_added(OrphanTable::kLinkedPageIndex, *changes.added_orphan,
+                      changes.orphan_admission_hash);
+    }
   } else if (changes.added_orphan) {
     const size_t page_index = orphans.add_orphan(*changes.added_orphan, write_page);
     if (changes.is_added_orphan_staged) {

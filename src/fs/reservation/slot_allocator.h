@@ -45,15 +45,17 @@ struct SlotAllocatorChanges {
   std::vector<Run> freed;
   std::vector<Run> returned;  // Runs of begin_drain that the bitmaps have taken back.
   std::optional<Orphan> added_orphan;
-  uint64_t orphan_admission_hash = 0;   // Its InodeFields::creation_admission_hash, or 0.
-  bool is_added_orphan_staged = false;  // See SlotAllocator::find_staged_orphan.
-  std::optional<uint64_t> orphan_link;  // If it is a linked one: InodeFields::get_orphan_link.
+  uint64_t orphan_admission_hash = 0;     // Its InodeFields::creation_admission_hash, or 0.
+  bool is_added_orphan_staged = false;    // See SlotAllocator::find_staged_orphan.
+  std::optional<uint64_t> orphan_link;    // If it is a linked one: InodeFields::get_orphan_link.
+  bool is_added_orphan_unloaded = false;  // A linked one for which no collection starts.
+  bool moves_linked_orphans = false;      // Any other change does so too.
   std::optional<std::pair<size_t, Orphan>> removed_orphan;  // With its page index.
   std::optional<uint64_t> added_overflow_address;  // Of a new overflow page of the orphan table.
 
   bool empty() const {
     return reserved.empty() && freed.empty() && returned.empty() && !added_orphan &&
-           !removed_orphan && !added_overflow_address;
+           !removed_orphan && !added_overflow_address && !moves_linked_orphans;
   }
 };
 
@@ -86,7 +88,7 @@ class SlotAllocator {
 
   bool empty() const {
     return count_reservation_runs() + get_queued_run_count() + get_orphan_count() == 0 &&
-           !orphans.has_overflow_pages();
+           !orphans.has_overflow_pages() && orphans.get_linked_orphan_address() == 0;
   }
 
   const std::vector<Run>& get_available_runs(ChunkKind kind) const { return available_[kind]; }
@@ -114,8 +116,12 @@ class SlotAllocator {
   const std::vector<Run>& get_draining_runs() const { return draining_; }
 
   size_t get_orphan_count() const { return orphans.size(); }
-  // Whether the table has an entry for an open file. False while it has linked orphans.
+  // Whether the table has an entry for an open file.
   bool has_unreserved_orphan_entry() const { return orphans.size() < count_unreserved_entries(); }
+  // Whether referenced orphans alone leave no such entry.
+  bool is_orphan_table_pinned() const {
+    return orphans.referenced_count >= count_unreserved_entries();
+  }
   // The last entry is for truncations, so that referenced inodes cannot block them.
   bool has_orphan_capacity(bool is_truncation) const {
     return orphans.size() + (is_truncation ? 0 : 1) < orphans.get_capacity();
@@ -150,6 +156,7 @@ class SlotAllocator {
   WaitQueue reservation_changed;
   WaitQueue free_queue_changed;
   WaitQueue orphan_removed;  // Or the orphan table has grown.
+  WaitQueue orphan_linked;
 
  private:
   size_t count_unreserved_entries() const;

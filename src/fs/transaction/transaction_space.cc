@@ -15,6 +15,10 @@ Counter claim_wait_count("fs.waits_for_reservation");
 Counter free_queue_wait_count("fs.waits_for_free_queue");
 Counter orphan_table_wait_count("fs.waits_for_orphan_table");
 
+// Each orphan that is in memory has a task. These bound the number that wait for an absent node.
+constexpr size_t kMaxPinnedOrphanCount = 32768;
+constexpr size_t kMaxPinnedOrphansPerSlotEntry = 8;
+
 Task<Status> wait_for_free_queue(SlotAllocator& slot_allocator, size_t run_count) {
   free_queue_wait_count.add();
   while (!slot_allocator.has_free_queue_capacity(run_count)) {
@@ -42,18 +46,53 @@ bool is_linkable(const SlotAllocatorChanges& changes) {
   return changes.added_orphan->is_truncation == 0 && !changes.is_added_orphan_staged;
 }
 
+// Whether the orphan could not be freed soon, and the memory for such orphans is used up. `guard`
+// is as for can_add_orphan. It decides only where the orphan waits, never whether it is freed.
+bool should_unload_orphan(const TransactionContext& session, const SlotAllocator& slot_allocator,
+                          const Orphan& orphan, uint64_t admission_hash, const LockGuard& guard) {
+  const OrphanTable& orphans = slot_allocator.orphans;
+  if (orphans.referenced_count < std::min(kMaxPinnedOrphanCount, kMaxPinnedOrphansPerSlotEntry *
+                                                                     orphans.get_slot_capacity())) {
+    return false;
+  }
+  const ViewTracker& views = session.node.membership->get_view_tracker();
+  if (const uint8_t reason = views.get_view().is_reclaim_paused;
+      (reason == kGracePeriod || reason == kConnectedNode) &&
+      admission_hash != views.get_admission_hash()) {
+    return true;
+  }
+  // A closed file waits for a reserved entry instead, unless referenced orphans have those too.
+  return orphans.has_max_capacity() && slot_allocator.is_orphan_table_pinned() &&
+         !can_add_orphan(session, slot_allocator, orphan, guard) &&
+         (slot_allocator.has_orphan_capacity(/*is_truncation=*/false) ||
+          orphans.referenced_count >= orphans.size());
+}
+
+bool should_unload_added_orphan(Transaction& transaction) {
+  const SlotAllocatorChanges& changes = transaction.slot_allocator_changes;
+  return should_unload_orphan(
+      transaction.get_session(), *transaction.get_session().slot_allocator, *changes.added_orphan,
+      changes.orphan_admission_hash,
+      transaction.get_guard(get_inode_resource(get_inode_id(*changes.added_orphan))));
+}
+
 // The table stays full only if all its inodes are open. The timeout outlasts a recovery.
 Task<Status> wait_for_orphan_table(TransactionContext& session, SlotAllocator& slot_allocator,
-                                   Orphan orphan, bool is_linkable) {
+                                   Orphan orphan, uint64_t admission_hash, bool is_linkable) {
   orphan_table_wait_count.add();
   const InodeId inode = get_inode_id(orphan);
   const Duration timeout = 10 * session.node.options.cluster.lease;
   co_await session.query_size_subscribers(inode);
-  while (!(is_linkable && slot_allocator.orphans.may_link_orphan()) &&
-         !can_add_orphan(
-             session, slot_allocator, orphan,
-             session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive))) {
-    if (!co_await slot_allocator.orphan_removed.wait_for(timeout)) {
+  const auto can_commit = [&] {
+    const LockGuard guard =
+        session.locks->try_acquire(get_inode_resource(inode), LockMode::kExclusive);
+    return can_add_orphan(session, slot_allocator, orphan, guard) ||
+           (is_linkable &&
+            (slot_allocator.orphans.may_link_orphan() ||
+             should_unload_orphan(session, slot_allocator, orphan, admission_hash, guard)));
+  };
+  while (!can_commit()) {
+    if (!co_await slot_allocator.orphan_removed.wait_for(timeout) && !can_commit()) {
       spdlog::error("cannot unlink: all {} entries of the orphan table are referenced inodes",
                     slot_allocator.get_orphan_count());
       co_return make_error(ENOSPC);
@@ -68,13 +107,16 @@ std::optional<uint64_t> find_orphan_link(Transaction& transaction) {
   const TransactionContext& session = transaction.get_session();
   const SlotAllocator& slot_allocator = *session.slot_allocator;
   const SlotAllocatorChanges& changes = transaction.slot_allocator_changes;
-  if (!slot_allocator.orphans.may_link_orphan() || !is_linkable(changes) ||
-      can_add_orphan(
-          session, slot_allocator, *changes.added_orphan,
-          transaction.get_guard(get_inode_resource(get_inode_id(*changes.added_orphan))))) {
-    return std::nullopt;
+  const auto lacks_entry = [&] {
+    return slot_allocator.orphans.may_link_orphan() &&
+           !can_add_orphan(
+               session, slot_allocator, *changes.added_orphan,
+               transaction.get_guard(get_inode_resource(get_inode_id(*changes.added_orphan))));
+  };
+  if (is_linkable(changes) && (lacks_entry() || should_unload_added_orphan(transaction))) {
+    return slot_allocator.orphans.get_linked_orphan_address();
   }
-  return slot_allocator.orphans.get_linked_orphan_address();
+  return std::nullopt;
 }
 
 void Transaction::free_page(ResourceId resource_id, uint64_t address, ChunkKind kind) {
@@ -182,14 +224,16 @@ bool Transaction::check_slot_allocator_capacity() {
     // The claims stay, since a drain needs none.
     precondition_ = [=, this] { return wait_for_free_queue(*slot_allocator_, freed_count); };
   } else if (slot_allocator_changes.orphan_link) {
+    slot_allocator_changes.is_added_orphan_unloaded = should_unload_added_orphan(*this);
     // Otherwise the body has stored an outdated link, and runs again.
     return slot_allocator_changes.orphan_link == find_orphan_link(*this);
   } else if (const std::optional<Orphan> orphan = slot_allocator_changes.added_orphan;
              orphan && !can_add_orphan(session_, *slot_allocator_, *orphan,
                                        get_guard(get_inode_resource(get_inode_id(*orphan))))) {
     // The table grows by a claim of its own, so no waiter may keep one.
-    std::ignore = restart_after([=, this, may_link = is_linkable(slot_allocator_changes)] {
-      return wait_for_orphan_table(session_, *slot_allocator_, *orphan, may_link);
+    std::ignore = restart_after([=, this, hash = slot_allocator_changes.orphan_admission_hash,
+                                 may_link = is_linkable(slot_allocator_changes)] {
+      return wait_for_orphan_table(session_, *slot_allocator_, *orphan, hash, may_link);
     });
   }
   return !precondition_;

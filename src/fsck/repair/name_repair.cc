@@ -31,7 +31,7 @@ class NameRepairer {
         directories_(trees.get_trees()),
         root_index_(find_directory(context.superblock.root_inode_address)) {}
 
-  Task<Result<NameRepairResult>> run_passes(uint64_t orphan_capacity) {
+  Task<Result<NameRepairResult>> run_passes() {
     std::vector<Leaf> original_leaves;
     for (size_t index = 0; index < directories_.size(); ++index) {
       context_.options.on_progress("checking names", index, directories_.size());
@@ -46,7 +46,7 @@ class NameRepairer {
     CO_TRY(co_await restore_salvaged_entries(&DirectoryTree::salvaged_entries));
     selected_names_ = select_directory_names(directories_.size(), root_index_, names_);
     CO_TRY(co_await remove_unselected_names());
-    NameRepairResult result = CO_TRY(co_await classify_unnamed_inodes(orphan_capacity));
+    NameRepairResult result = CO_TRY(co_await classify_unnamed_inodes());
     if (!result.unnamed_addresses.empty()) {
       if (trees_.has_space_for_directory(result.unnamed_addresses.size())) {
         CO_TRY(co_await link_lost_inodes(result.unnamed_addresses));
@@ -293,7 +293,7 @@ class NameRepairer {
   }
 
   // An inode that states no link was deleted while it was open, unless it has entries.
-  Task<Result<NameRepairResult>> classify_unnamed_inodes(uint64_t orphan_capacity) {
+  Task<Result<NameRepairResult>> classify_unnamed_inodes() {
     std::vector<Orphan> orphans;
     std::vector<uint64_t> lost_addresses;
     inodes_.visit_inodes([&](uint64_t address, const InodeState& inode) {
@@ -301,8 +301,7 @@ class NameRepairer {
         return;
       }
       const bool is_directory = inode.type == DT_DIR;
-      if ((is_directory ? inode.is_orphan : inode.link_count == 0) &&
-          orphans.size() < orphan_capacity) {
+      if (is_directory ? inode.is_orphan : inode.link_count == 0) {
         orphans.push_back({.address = address, .is_directory = is_directory});
       } else {
         lost_addresses.push_back(address);
@@ -458,9 +457,9 @@ class NameRepairer {
 }  // namespace
 
 Task<Result<NameRepairResult>> repair_names(RepairContext& context, InodeRepairer& inodes,
-                                            DirectoryTrees& trees, uint64_t orphan_capacity) {
+                                            DirectoryTrees& trees) {
   NameRepairer repairer(context, inodes, trees);
-  co_return co_await repairer.run_passes(orphan_capacity);
+  co_return co_await repairer.run_passes();
 }
 
 }  // namespace tandemfs

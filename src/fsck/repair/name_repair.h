@@ -13,6 +13,6 @@ struct NameRepairResult {
 // Removes the entries that refer to no inode, gives each directory exactly one path from the root,
 // links what has lost its name into lost+found, and sets the link counts.
 Task<Result<NameRepairResult>> repair_names(RepairContext& context, InodeRepairer& inodes,
-                                            DirectoryTrees& trees, uint64_t orphan_capacity);
+                                            DirectoryTrees& trees);
 
 }  // namespace tandemfs

@@ -12,15 +12,16 @@ Task<Status> store_space_and_orphans(RepairContext& context, SpaceRebuilder& spa
   const size_t excess_count = orphans.size() - std::min(orphans.size(), table_capacity);
   // Each slot can have a page that is not full.
   const uint64_t page_count = excess_count / OrphanPage::kCapacity + superblock.slot_count;
-  if (excess_count == 0 || space.has_free_blocks(divide_rounding_up(page_count, kInodesPerBlock))) {
+  if (excess_count == 0 ||
+      (orphans.size() <= space.get_orphan_capacity() &&
+       space.has_free_blocks(divide_rounding_up(page_count, kInodesPerBlock)))) {
     co_return co_await space.store(orphans);
   }
   CO_TRY(co_await space.store(orphans.first(table_capacity)));
   superblock.required_features |= kFeatureLinkedOrphans;
   orphans = orphans.subspan(table_capacity);
   for (uint32_t slot = 0; !orphans.empty(); ++slot) {
-    CHECK(slot < superblock.slot_count);
-    const size_t count = std::min(orphans.size(), kMaxLinkedOrphanCount);
+    const size_t count = divide_rounding_up(orphans.size(), superblock.slot_count - slot);
     uint64_t link = 0;
     for (const Orphan& orphan : orphans.first(count)) {
       CO_TRY(co_await context.edit_page<InodePage>(

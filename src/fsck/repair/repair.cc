@@ -51,8 +51,7 @@ Task<Result<std::vector<uint64_t>>> rebuild_metadata(RepairContext& context,
 
   // Everything that is kept has an owner now, so the remaining passes may allocate.
   CO_TRY(co_await inodes.rewrite_damaged_inodes());
-  NameRepairResult names =
-      CO_TRY(co_await repair_names(context, inodes, trees, space.get_orphan_capacity()));
+  NameRepairResult names = CO_TRY(co_await repair_names(context, inodes, trees));
   pages.free_unclaimed_pages(space);
   CO_TRY(co_await store_space_and_orphans(context, space, names.orphans));
   co_return std::move(names.unnamed_addresses);

@@ -1,5 +1,6 @@
 #include "file_system_fixture.h"
 #include "format/inode_pages.h"
+#include "format/space_pages.h"
 #include "fs/node/session_supervisor.h"
 #include "runtime/task_scope.h"
 #include "simulation/checker/file_content.h"
@@ -77,17 +78,25 @@ TEST_F(DataTest, UnlinkedFileIsFreedAfterLastReference) {
   EXPECT_EQ(get_error(run(0, get_node(0).get_attributes(file))), ESTALE);
 }
 
-TEST_F(DataTest, UnlinkFailsOnlyWhileOrphanTableIsFullOfOpenFiles) {
+TEST_F(DataTest, UnlinkSucceedsWhileTheLargestOrphanTableIsFullOfOpenFiles) {
+  const size_t file_count =
+      (cluster.get_superblock().get_orphan_table_page_count() + kMaxOrphanOverflowPageCount + 10) *
+      OrphanPage::kCapacity;
   std::vector<InodeId> open_files;
-  Status status;
-  while (status) {
+  while (open_files.size() < file_count) {
     open_files.push_back(create_file(0, root, "file"));
-    status = unlink(0, root, "file");
+    ASSERT_TRUE(unlink(0, root, "file"));
   }
-  EXPECT_EQ(get_error(status), ENOSPC);
-  EXPECT_EQ(check_crash_image().orphan_count, open_files.size() - 1);
-  drop_reference(0, open_files.front());
-  EXPECT_TRUE(unlink(0, root, "file"));
+  for (size_t index = 0; index < 100; ++index) {
+    drop_reference(0, create_file(0, root, "closed"));
+    ASSERT_TRUE(unlink(0, root, "closed"));
+  }
+  for (size_t index = 0; index < 1000; ++index) {
+    drop_reference(0, open_files[index]);
+  }
+  drop_reference(0, open_files.back());
+  simulator.run_for(10s);
+  EXPECT_EQ(check_crash_image().orphan_count, file_count - 1001);
 }
 
 // Each waiting write holds a claim, which is one run of the reservation page. In a late round, all
