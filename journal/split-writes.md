@@ -12,7 +12,7 @@ So a small write of many segments was torn, and another node's append could land
 | The thread, the offset and a comparison of the data (the [first design](bugs/95-torn-vectored-write.md)) | Fails for appends: the next call starts at the same offset, and a buffer that changes was appended twice. The successor of a crashed process had to read the caller's memory again |
 | The registers | Equal for each call of a loop |
 | The thread's count of returned write calls, `syscw` in `/proc/TID/io` | Equal for each new process with the same ID, which [lost writes](bugs/970-reused-thread-id-drops-write.md) |
-| That count, the thread's start time, the registers and the handle (chosen) | The restart state needs 40 bytes and no data. It does not count the writes of AIO, io_uring or `splice`, so only the five write calls of 64-bit programs use it |
+| That count, the thread's start time, the registers and the handle (chosen) | The restart state needs 40 bytes and no data. It does not count the writes of AIO, io_uring or `splice`, so only the five write calls use it |
 
 ## A small call of many segments
 
@@ -22,7 +22,7 @@ So a small write of many segments was torn, and another node's append could land
 | Raise `fs.fuse.max_pages_limit` | A setting of the whole machine, which Debian 12's kernels lack |
 | The first request writes the whole call from the caller's memory (chosen) | Needs the caller's registers for each request that might be such a first one: all from 256 bytes |
 
-That read is why the first design was deleted: it was on the path of each delivery. A write that only extends its file without `O_APPEND` is therefore not inspected. A reader
+That read is why the first design was deleted: it was on the path of each delivery. A write that only extends a file without `O_APPEND`, through the descriptor that has created it, is therefore not inspected. A reader
 can see a prefix of it, which looks like a short write. An overwrite, whose torn state mixes two versions, and an `O_APPEND` record are inspected.
 
 ## A long append

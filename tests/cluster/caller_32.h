@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <boost/noncopyable.hpp>
+#include <cstring>
 
 #include "cluster/local_cluster.h"
 
@@ -33,6 +34,7 @@ class Caller32 : boost::noncopyable {
   static constexpr int kPread64 = 180;
   static constexpr int kPwrite64 = 181;
   static constexpr int kGetdents64 = 220;
+  static constexpr int kPwritev = 334;
 
   Caller32()
       : memory_(static_cast<char*>(mmap(nullptr, kSize, PROT_READ | PROT_WRITE | PROT_EXEC,
@@ -49,6 +51,18 @@ class Caller32 : boost::noncopyable {
     std::ranges::copy(data, get_buffer());
     return run_call(kPwrite64, descriptor, std::bit_cast<uintptr_t>(get_buffer()), data.size(),
                     offset);
+  }
+
+  // Writes `segment` repeatedly, in one call.
+  int write_segments(int descriptor, std::string_view segment, uint32_t segment_count,
+                     uint32_t offset) const {
+    char* const array = std::ranges::copy(segment, get_buffer()).out;
+    const std::array entry = {static_cast<uint32_t>(std::bit_cast<uintptr_t>(get_buffer())),
+                              static_cast<uint32_t>(segment.size())};
+    for (uint32_t index = 0; index < segment_count; ++index) {
+      std::memcpy(array + index * sizeof(entry), entry.data(), sizeof(entry));
+    }
+    return run_call(kPwritev, descriptor, std::bit_cast<uintptr_t>(array), segment_count, offset);
   }
 
   int read_from_start(int descriptor, std::string& data) const {

@@ -8,6 +8,7 @@
 #include <bit>
 #include <thread>
 
+#include "cluster/caller_32.h"
 #include "cluster/mapping_fixture.h"
 #include "known_bugs/fault_fixture.h"
 
@@ -80,11 +81,47 @@ TEST_F(VectoredWriteTest, SmallAppendOfManySegmentsIsAtomic) {
 TEST_F(VectoredWriteTest, SmallExtensionOfManySegmentsIsAtomic) {
   create_file("");
   const FileDescriptor file = open_on(0, O_WRONLY);
+  EXPECT_TRUE(are_extensions_atomic(open_on(1), [&](const iovec* segments) {
+    return writev(file.get(), segments, kSegmentCount);
+  }));
+}
+
+TEST_F(VectoredWriteTest, SmallExtensionByTheCreatingDescriptorIsAtomic) {
+  const FileDescriptor file = open_file(get_mount(0) / "file", O_WRONLY | O_CREAT);
   const bool is_atomic = are_extensions_atomic(open_on(1), [&](const iovec* segments) {
     return writev(file.get(), segments, kSegmentCount);
   });
-  EXPECT_KNOWN_BUG(721, is_atomic);
+  EXPECT_INTERMITTENT_BUG(721, is_atomic);
 }
+
+TEST_F(VectoredWriteTest, SmallAppendByTheFlagOfTheCallIsAtomic) {
+  create_file("");
+  const FileDescriptor file = open_on(0, O_WRONLY);
+  EXPECT_TRUE(are_extensions_atomic(open_on(1), [&](const iovec* segments) {
+    return pwritev2(file.get(), segments, kSegmentCount, 0, RWF_APPEND);
+  }));
+}
+
+#ifdef __x86_64__
+TEST_F(VectoredWriteTest, SmallWriteOfA32BitProgramIsAtomic) {
+  if (!Caller32::is_supported()) {
+    GTEST_SKIP() << "the kernel runs no 32-bit programs";
+  }
+  create_file("");
+  const FileDescriptor file = open_on(0, O_WRONLY);
+  const Caller32 caller;
+  const std::string segment = generate_data(kSegmentBytes, 1);
+  std::string expected;
+  EXPECT_TRUE(are_extensions_atomic(open_on(1), [&](const iovec*) {
+    const auto offset = static_cast<uint32_t>(expected.size());
+    while (expected.size() < offset + kCallBytes) {
+      expected += segment;
+    }
+    return caller.write_segments(file.get(), segment, kSegmentCount, offset);
+  }));
+  EXPECT_TRUE(read_file(get_mount(1) / "file") == expected);
+}
+#endif
 
 // The node reads the data before the kernel has read its last segment.
 TEST_F(VectoredWriteTest, AppendWhoseDataChangesIsWrittenOnce) {

@@ -49,12 +49,18 @@ ReadyOrTask<> SplitWrite::begin_call(ByteSpan data, const SplitWriteRecord& prev
   return needs_inspection(data.size()) ? inspect_first_request(data) : ReadyOrTask<>();
 }
 
-// A small write that only extends a file without O_APPEND is that of a delivery, which reads no
-// procfs.
+// A delivery reads no procfs. Its small writes extend a file without O_APPEND, through the handle
+// of a CREATE, which alone has O_CREAT.
+bool SplitWrite::is_every_split_inspected() const {
+  const HandleRecord* const handle =
+      connection_.get_handles().find_record({node_.id, write_.file.handle});
+  return write_.has_append_flag || (handle != nullptr && (handle->open_flags & O_CREAT) == 0);
+}
+
 bool SplitWrite::needs_inspection(size_t byte_count) const {
   return byte_count >= kMaxAtomicWriteBytes ||
          (byte_count >= kMinSplitRequestBytes &&
-          (write_.has_append_flag || write_.offset < node_.kernel_size.max));
+          (write_.offset < node_.kernel_size.max || is_every_split_inspected()));
 }
 
 Task<> SplitWrite::inspect_first_request(ByteSpan data) {
@@ -94,11 +100,10 @@ Task<> SplitWrite::inspect_first_request(ByteSpan data) {
   connection_.record_split_write(node_.id, record_);
 }
 
-// This must be the call's first request. An earlier one can have escaped needs_inspection, unless
-// the descriptor has O_APPEND.
+// This must be the call's first request. An earlier one can have escaped needs_inspection.
 bool SplitWrite::can_write_whole_call(const WriteCall& call) const {
   if (record_.is_append) {
-    return write_.has_append_flag;
+    return is_every_split_inspected();
   }
   return write_.offset ==
          (call.offset ? call.offset : find_file_position(write_.thread_id, call.descriptor));
@@ -106,8 +111,10 @@ bool SplitWrite::can_write_whole_call(const WriteCall& call) const {
 
 void SplitWrite::record_result(const WriteResult& result) {
   if (record_.thread_id != 0 && !is_written_) {
-    record_.written_end_offset = write_.offset + result.byte_count;
-    record_.append_displacement = result.end_offset - record_.written_end_offset;
+    // It stays 0 unless the first request has written the whole call, so no other is skipped.
+    const uint64_t end_offset = write_.offset + result.byte_count;
+    record_.written_end_offset = std::min(record_.written_end_offset, end_offset);
+    record_.append_displacement = result.end_offset - end_offset;
     connection_.record_split_write(node_.id, record_);
   }
 }

@@ -34,6 +34,7 @@ class SplitWrite {
  private:
   Task<> continue_or_begin_call(ByteSpan data, SplitWriteRecord previous);
   ReadyOrTask<> begin_call(ByteSpan data, const SplitWriteRecord& previous);
+  bool is_every_split_inspected() const;
   bool needs_inspection(size_t byte_count) const;
   Task<> inspect_first_request(ByteSpan data);
   bool can_write_whole_call(const WriteCall& call) const;

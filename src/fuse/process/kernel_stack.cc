@@ -1,6 +1,7 @@
 #include "fuse/process/kernel_stack.h"
 
-#include "fuse/process/thread_files.h"
+#include <sys/syscall.h>
+
 #include "runtime/wait.h"
 
 namespace tandemfs {
@@ -28,6 +29,24 @@ Task<std::optional<KernelStack>> KernelStack::read_stack(pid_t thread_id) {
 bool KernelStack::has_frame(const std::string& function) const {
   return text_.find(' ' + function + '+') != std::string::npos ||
          text_.find(' ' + function + '.') != std::string::npos;
+}
+
+Task<std::optional<SystemCallRegisters>> read_request_registers(pid_t thread_id) {
+  const auto registers = parse_system_call_registers(co_await wait_for_system_call_text(thread_id));
+  if (!registers) {
+    co_return std::nullopt;
+  }
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  co_return stack && stack->is_running_task_work() ? SystemCallRegisters{SYS_io_uring_enter}
+                                                   : *registers;
+}
+
+Task<bool> is_walking_for_rename(pid_t thread_id) {
+  if (is_own_thread(thread_id)) {
+    co_return false;
+  }
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  co_return stack && stack->is_walking_path() && stack->is_renaming();
 }
 
 }  // namespace tandemfs

@@ -7,13 +7,14 @@
 #include <optional>
 #include <string>
 
+#include "fuse/process/thread_files.h"
 #include "runtime/task.h"
 
 namespace tandemfs {
 
 class KernelStack {
  public:
-  // Requires a thread with an unanswered LOOKUP or GETATTR. Returns nullopt if a security module
+  // Requires a thread with an unanswered request. Returns nullopt if a security module
   // denies access, or the kernel has no symbol names.
   static Task<std::optional<KernelStack>> read_stack(pid_t thread_id);
 
@@ -31,6 +32,12 @@ class KernelStack {
   bool is_renaming() const { return text_.find("rename") != std::string::npos; }
   // The same for rmdir.
   bool is_removing_directory() const { return text_.find("rmdir") != std::string::npos; }
+  // Whether the thread is within write, writev or one of their variants. vfs_writev has that
+  // prefix.
+  bool is_in_write_call() const { return text_.find(" vfs_write") != std::string::npos; }
+  // Whether the request is from work that the kernel does on a return to user space, as for a
+  // linked operation of io_uring.
+  bool is_running_task_work() const { return has_frame("task_work_run"); }
 
  private:
   explicit KernelStack(std::string text) : text_(std::move(text)) {}
@@ -39,5 +46,14 @@ class KernelStack {
 
   std::string text_;
 };
+
+// Returns the registers of the call that has sent the thread's unanswered request, or nullopt as
+// parse_system_call_registers does. The thread's own registers are those of an unrelated call
+// during task work, which is therefore reported as io_uring_enter without arguments.
+Task<std::optional<SystemCallRegisters>> read_request_registers(pid_t thread_id);
+
+// Whether the thread is a caller in the path walk of a rename, where a delay holds no kernel lock.
+// Requires an unanswered GETATTR.
+Task<bool> is_walking_for_rename(pid_t thread_id);
 
 }  // namespace tandemfs

@@ -14,6 +14,7 @@
 
 #include "base/counter.h"
 #include "fuse/process/blocking_call.h"
+#include "fuse/process/kernel_stack.h"
 #include "fuse/process/system_call.h"
 #include "fuse/process/thread_files.h"
 
@@ -132,7 +133,7 @@ Task<Status> fill_read_buffer(DirectRead read, ByteSpan data) {
   if (data.empty() || !may_have_faults_of_other_threads(read.thread_id)) {
     co_return {};
   }
-  const auto call = parse_system_call_registers(co_await wait_for_system_call_text(read.thread_id));
+  const auto call = co_await read_request_registers(read.thread_id);
   if (call && !may_have_user_buffer(*call)) {
     co_return {};
   }

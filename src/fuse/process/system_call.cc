@@ -13,6 +13,7 @@
 
 #include "base/counter.h"
 #include "fuse/process/blocking_call.h"
+#include "fuse/process/kernel_stack.h"
 #include "fuse/process/thread_files.h"
 
 namespace tandemfs {
@@ -198,7 +199,7 @@ std::optional<int64_t> find_native_number(const SystemCallRegisters& call) {
 // The event loop must not read a caller's memory: a fault in a mapped file would wait for it.
 Task<SystemCall> inspect_system_call(pid_t thread_id) {
   inspection_count.add();
-  const auto registers = parse_system_call_registers(co_await wait_for_system_call_text(thread_id));
+  const auto registers = co_await read_request_registers(thread_id);
   const auto number = registers ? find_native_number(*registers) : std::nullopt;
   if (!number) {
     co_return {};

@@ -10,7 +10,9 @@
 
 #include "base/checksum.h"
 #include "fuse/process/blocking_call.h"
+#include "fuse/process/kernel_stack.h"
 #include "fuse/process/procfs_process.h"
+#include "fuse/process/system_call.h"
 #include "fuse/process/thread_files.h"
 
 namespace tandemfs {
@@ -28,12 +30,24 @@ bool read_memory(pid_t thread_id, std::span<const iovec> segments, iovec output)
       process_vm_readv(thread_id, &output, 1, segments.data(), segments.size(), 0), output.iov_len);
 }
 
-Bytes read_segments(pid_t thread_id, const WriteCall& call, uint64_t max_bytes) {
-  std::vector<iovec> segments(std::min<uint64_t>(call.segment_count, IOV_MAX));
-  const iovec array{std::bit_cast<void*>(call.segments_address), segments.size() * sizeof(iovec)};
-  if (!read_memory(thread_id, {&array, 1}, {segments.data(), array.iov_len})) {
-    return {};
+// `Word` is the type of the caller's pointers. Returns no segment if the array is unreadable.
+template <typename Word>
+std::vector<iovec> read_segment_array(pid_t thread_id, const WriteCall& call) {
+  std::vector<std::array<Word, 2>> entries(std::min<uint64_t>(call.segment_count, IOV_MAX));
+  const iovec array{std::bit_cast<void*>(call.segments_address), std::span(entries).size_bytes()};
+  std::vector<iovec> segments;
+  if (read_memory(thread_id, {&array, 1}, {entries.data(), array.iov_len})) {
+    for (const auto& [address, length] : entries) {
+      segments.push_back({std::bit_cast<void*>(uintptr_t{address}), length});
+    }
   }
+  return segments;
+}
+
+Bytes read_segments(pid_t thread_id, const WriteCall& call, uint64_t max_bytes) {
+  const std::vector<iovec> segments = call.is_32_bit
+                                          ? read_segment_array<uint32_t>(thread_id, call)
+                                          : read_segment_array<uint64_t>(thread_id, call);
   size_t byte_count = 0;
   for (const iovec& segment : segments) {
     if (segment.iov_len > max_bytes - byte_count) {
@@ -57,13 +71,15 @@ bool has_direct_transfer_frame(pid_t thread_id) {
 
 Task<std::optional<WriteCall>> inspect_write_call(pid_t thread_id) {
   const auto registers = parse_system_call_registers(co_await wait_for_system_call_text(thread_id));
-  if (!registers || registers->is_32_bit) {
+  if (!registers) {
     co_return std::nullopt;
   }
-  const int64_t number = registers->number;
-  const auto& [descriptor, address, count, offset, unused, flags] = registers->arguments;
+  const int64_t number = find_native_number(*registers).value_or(-1);
+  const auto& [descriptor, address, count, low_offset, high_offset, flags] = registers->arguments;
+  const uint64_t offset = registers->is_32_bit ? high_offset << 32 | low_offset : low_offset;
   WriteCall call{.descriptor = static_cast<uint32_t>(descriptor),
-                 .flags = number == SYS_pwritev2 ? flags : 0};
+                 .flags = number == SYS_pwritev2 ? flags : 0,
+                 .is_32_bit = registers->is_32_bit};
   if (number == SYS_write || number == SYS_pwrite64) {
     call.byte_count = count;
   } else if (number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2) {
@@ -88,6 +104,10 @@ std::optional<uint64_t> read_write_call_count(pid_t thread_id) {
 }
 
 Task<std::optional<uint64_t>> identify_write_call(pid_t thread_id, uint64_t handle) {
+  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
+  if (!stack || !stack->is_in_write_call()) {
+    co_return std::nullopt;
+  }
   const std::string registers = co_await wait_for_system_call_text(thread_id);
   const uint64_t start_ticks = read_start_ticks(thread_id);
   const std::optional<uint64_t> call_count = read_write_call_count(thread_id);
