@@ -1,9 +1,27 @@
-# 725: the node's helper threads need its mount, and keep it busy (open)
+# 725: the node's helper threads needed a path to its mount, and kept it busy
 
 **Found by** independent testers. [110](110-permission-check-uses-old-mode.md) and [141](141-eviction-keeps-mount-busy.md) have the failed attempts, and had settled both cases as limits.
 
-**Symptom.** If no path leads to the mount, as after `umount --lazy`, a remote `chmod` or `chown` makes lookups and `stat` of that file give EIO. `umount2` of an unused mount sometimes gives EBUSY, which `umount` hides by retrying.
+**Symptom.** If no path led to the mount, as after `umount --lazy`, a remote `chmod` or `chown` made lookups and `stat` of that file give EIO. The kernel's sizes only rose, and `..` of a moved directory gave ESTALE.
+`umount2` of an unused mount sometimes gave EBUSY, which `umount` hid by retrying.
 
-**Cause.** The node updates the kernel's inodes by system calls on its own mount. They need a path to it, and hold a reference meanwhile.
+**Cause.** The node updates the kernel's inodes by system calls on its own mount. They needed a path to it, and held a reference meanwhile.
 
-**Tests.** `UnreachableMountTest.RemoteChangeOfTheModeFailsNoLookup` is an expected failure; it had required the EIO. The two cases of `BusyMountTest` had been deleted, and are expected failures again.
+**Fix.** `fuse_get_tree` (`fs/fuse/inode.c`) returns the existing superblock for a descriptor of `/dev/fuse` that has one. Each helper now makes a private mount of it with `fsopen` and `fsmount`.
+That replaces the search for a bind mount, and three uses of `open_tree`.
+
+**Tests.** These failed without the fix: the three of `UnreachableMountTest`, `PrivilegedMoveTest.ParentFollowsAMoveIfNoPathLeadsToTheMount`, `DirectoryCacheTest.RemovalRevokesTheEntryIfNoPathLeadsToTheMount`,
+and `BlockedHelperDoesNotFailAnUnmount` and `RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` of `BusyMountTest`. A covered mount was how tests made the helpers fail, so the code for a failed helper now has no test.
+
+**Cost.** Making the mount takes 26 µs, and closing it 255 µs for an expedited RCU grace period, which interrupts the machine's processors. `umount` can return while a helper still has its mount, and the node then ends with that helper.
+Medians of 300 calls in ms, while another node has the file open, in three alternating runs on a machine with a load of about 70:
+
+| Helpers use | Append | `fchown` |
+| --- | --- | --- |
+| The mount point | 3.4, 2.9, 2.9 | 3.0, 2.7, 2.9 |
+| A private mount | 4.2, 3.6, 4.4 | 4.4, 4.0, 4.5 |
+
+**Failed attempts and wrong guesses.**
+- A private mount only where no path leads to the mount, or a clone was used before, costs nothing and ends the EIO. But 6 of 12 runs of the two racing tests still gave EBUSY, against none.
+- The first version passed the node's descriptor of the device, which helper threads close at their start. They now borrow it with `pidfd_getfd`, and close it before their first request.
+- One EBUSY remained in three runs with the fix, and none in six in a mount namespace of their own. So it was probably another program's, and the racing tests permit two.

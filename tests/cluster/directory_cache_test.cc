@@ -84,7 +84,7 @@ TEST_P(DirectoryCacheTest, MoveEndsATimeoutWithoutWaitingForIt) {
   }
 }
 
-TEST_P(DirectoryCacheTest, RemovalWaitsForTheExpiryIfNoPathLeadsToTheMount) {
+TEST_P(DirectoryCacheTest, RemovalRevokesTheEntryIfNoPathLeadsToTheMount) {
   create_directories(local / "old");
   const FileDescriptor root = open_file(local, O_PATH);
   cache_local_directory("old");
@@ -92,7 +92,7 @@ TEST_P(DirectoryCacheTest, RemovalWaitsForTheExpiryIfNoPathLeadsToTheMount) {
   EXPECT_EQ(get_errno(rmdir((remote / "old").c_str())), 0);
   EXPECT_FALSE(FileDescriptor(openat(root.get(), "old", O_PATH | O_CLOEXEC)));
   EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
-  EXPECT_EQ(query_counter("node-0", "fuse.waits_for_entry_expiry"), 1);
+  EXPECT_EQ(query_counter("node-0", "fuse.waits_for_entry_expiry"), 0);
 }
 
 // The target's lookup waits for node 2 while the source, which has had no lookup, is removed.

@@ -434,12 +434,13 @@ TEST_F(PrivilegedMoveTest, WorkingDirectoryFollowsItsMoveBelowABindMountOfItsAnc
   EXPECT_THAT(list_names(remote / "old"), ElementsAre("d", "file", "moved"));
 }
 
-TEST_F(PrivilegedMoveTest, OnlyTheParentIsUnavailableIfTheMountCannotFollow) {
+TEST_F(PrivilegedMoveTest, ParentFollowsAMoveIfNoPathLeadsToTheMount) {
   const FileDescriptor directory = open_file(local / "old/d", O_PATH);
   ASSERT_EQ(mount("none", local.c_str(), "tmpfs", 0, nullptr), 0);
   EXPECT_EQ(try_rename(remote / "old/d", remote / "new/d"), 0);
   EXPECT_EQ(get_errno(mkdirat(directory.get(), "child", 0755)), 0);
-  EXPECT_EQ(get_errno(mkdirat(directory.get(), "../sibling", 0755)), ESTALE);
+  EXPECT_EQ(get_errno(mkdirat(directory.get(), "../sibling", 0755)), 0);
+  EXPECT_THAT(list_names(remote / "new"), testing::Contains("sibling"));
   EXPECT_EQ(umount2(local.c_str(), MNT_DETACH), 0);
 }
 

@@ -1,44 +1,34 @@
-// A mount that no path of the node leads to, so that its helper threads cannot reach the kernel's
-// inodes.
+// A mount that no path of the node leads to.
 
 #include <sys/mount.h>
 
 #include <boost/scope_exit.hpp>
 
 #include "cluster/mapping_fixture.h"
-#include "known_bugs/known_bug.h"
+#include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
 namespace {
 
-using UnreachableMountTest = ClusterTest;
+class UnreachableMountTest : public FaultFixture {
+ protected:
+  void SetUp() override {
+    start_cluster({.node_count = 2, .lock_server_count = 1});
+    write_file(get_mount(0) / "file", "old");
+  }
+};
 
 TEST_F(UnreachableMountTest, RemoteChangeOfTheModeFailsNoLookup) {
-  start_cluster({.node_count = 2, .lock_server_count = 1});
-  write_file(get_mount(0) / "changed", "data");
-  write_file(get_mount(0) / "unchanged", "data");
   const FileDescriptor root = open_file(get_mount(1), O_PATH);
-  const FileDescriptor changed = open_file(get_mount(1) / "changed", O_RDONLY);
-  int stat_error = 0;
-  int lookup_error = 0;
-  {
-    ASSERT_EQ(mount("cover", get_mount(1).c_str(), "tmpfs", 0, nullptr), 0);
-    BOOST_SCOPE_EXIT_ALL(&) { EXPECT_EQ(umount2(get_mount(1).c_str(), MNT_DETACH), 0); };
-    ASSERT_EQ(chmod((get_mount(0) / "changed").c_str(), 0400), 0);
-    struct stat status{};
-    stat_error = get_errno(fstat(changed.get(), &status));
-    EXPECT_TRUE(stat_error == EIO || status.st_mode == (S_IFREG | 0400)) << stat_error;
-    lookup_error = get_errno(faccessat(root.get(), "changed", R_OK, 0));
-    EXPECT_THAT(lookup_error, testing::AnyOf(0, EIO));
-    EXPECT_EQ(get_errno(faccessat(root.get(), "unchanged", R_OK, 0)), 0);
-  }
-  EXPECT_EQ(get_status(changed).st_mode, S_IFREG | 0400);
-  EXPECT_KNOWN_BUG(725, stat_error == 0 && lookup_error == 0);
+  const FileDescriptor file = open_file(get_mount(1) / "file", O_RDONLY);
+  ASSERT_EQ(mount("cover", get_mount(1).c_str(), "tmpfs", 0, nullptr), 0);
+  BOOST_SCOPE_EXIT_ALL(&) { EXPECT_EQ(umount2(get_mount(1).c_str(), MNT_DETACH), 0); };
+  ASSERT_EQ(chmod((get_mount(0) / "file").c_str(), 0400), 0);
+  EXPECT_EQ(get_status(file).st_mode, S_IFREG | 0400);
+  EXPECT_EQ(get_errno(faccessat(root.get(), "file", R_OK, 0)), 0);
 }
 
-TEST_F(UnreachableMountTest, SizeInTheKernelOnlyRisesAndReadsStayRight) {
-  start_cluster({.node_count = 2, .lock_server_count = 1});
-  write_file(get_mount(0) / "file", "old");
+TEST_F(UnreachableMountTest, SizeInTheKernelFollowsATruncation) {
   const FileDescriptor writer = open_file(get_mount(0) / "file", O_WRONLY);
   const FileDescriptor reader = open_file(get_mount(1) / "file", O_RDONLY);
   ASSERT_EQ(mount("cover", get_mount(1).c_str(), "tmpfs", 0, nullptr), 0);
@@ -46,8 +36,23 @@ TEST_F(UnreachableMountTest, SizeInTheKernelOnlyRisesAndReadsStayRight) {
   write_range(writer, 3, "new");
   EXPECT_EQ(get_kernel_size(reader), 6);
   ASSERT_EQ(ftruncate(writer.get(), 2), 0);
-  EXPECT_EQ(get_kernel_size(reader), 6);
+  EXPECT_TRUE(wait_until([&] { return get_kernel_size(reader) == 2; }));
   EXPECT_EQ(read_range(reader, 0, 6), "ol");
+}
+
+TEST_F(UnreachableMountTest, NodeServesALazilyUnmountedFileUntilItsClose) {
+  {
+    const FileDescriptor file = open_file(get_mount(1) / "file", O_RDONLY);
+    ASSERT_EQ(umount2(get_mount(1).c_str(), MNT_DETACH), 0);
+    for (const uid_t uid : {5001, 5002}) {
+      ASSERT_EQ(chown((get_mount(0) / "file").c_str(), uid, 0), 0);
+      EXPECT_EQ(get_status(file).st_uid, uid);
+      crash_node_process("node-1");
+    }
+    EXPECT_EQ(get_status(file).st_uid, 5002);
+  }
+  EXPECT_TRUE(wait_until_node_is_absent(1));
+  restart_processes();  // For the teardown.
 }
 
 }  // namespace

@@ -41,9 +41,10 @@ MountContext::MountContext(FileSystem& mounted_file_system, Notifier& notifier,
 
 void MountContext::attach_to_mount(int device, const MountRoot& root) {
   mount_root = root;
+  mount_root.set_connection(device);
   requests.attach_to_device(device);
   kernel_pages.attach_to_device(device);
-  kernel_sizes.get_channel().attach_to_mount(device, root);
+  kernel_sizes.get_channel().attach_to_mount(device, mount_root);
 }
 
 void MountContext::enable_directory_cache() {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
-#include <sys/mount.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -24,7 +23,6 @@ Counter lookup_move_count("fuse.dentries_moved_by_lookup");
 Counter rename_move_count("fuse.dentries_moved_by_rename");
 
 // Walks to the parent of `path` from the last of `ancestors` that the kernel has a dentry for.
-// Never leaves the mount, where a rename would take effect, but fails with EXDEV.
 Result<FileDescriptor> open_parent(const FileDescriptor& mount, std::span<const NodeId> ancestors,
                                    std::span<const std::string> path) {
   FileDescriptor directory = open_node(mount, ancestors.back());
@@ -52,15 +50,7 @@ int look_up_name(const FileDescriptor& directory, const std::string& name) {
 
 Status DentryMover::run_helper(const MountRoot& mount_root, const HelperCalls& calls) {
   calls.state->thread_id = gettid();
-  const FileDescriptor root = mount_root.open_root();
-  Status status = make_system_calls(root, calls);
-  if (!status && status.error().code == EXDEV) {
-    // A detached copy of the mount has no mounts below it.
-    const FileDescriptor copy(
-        open_tree(root.get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
-    status = make_system_calls(copy, calls);
-  }
-  return status;
+  return make_system_calls(mount_root.open_root(), calls);
 }
 
 Status DentryMover::make_system_calls(const FileDescriptor& root, const HelperCalls& calls) {

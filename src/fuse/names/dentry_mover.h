@@ -60,7 +60,7 @@ class DentryMover {
 
   // Asks the kernel for the result of the previous process's move. Must start before any request.
   Task<> resume_move(PendingLookupMove move);
-  // Moves run one at a time. Fails with ENODEV if no path leads the helper to the directories.
+  // Moves run one at a time. Fails with ENODEV if the helper cannot open the mount.
   Task<Status> run_move(Move move);
 
   bool is_helper(pid_t thread_id) const;

@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Also the longest delay of a change, if no path leads the helper to the mount.
+// Also the longest delay of a change, if the helper fails.
 constexpr Duration kEntryTimeout = 2s;
 // A helper costs about as much CPU time as 20 lookups, and this rate saves 96 in a timeout.
 constexpr Duration kCountInterval = 250ms;

@@ -36,10 +36,7 @@ int remount_unchanged(const MountRoot& root) {
 // link count is 0. The dentry of open_by_handle_at is dropped at its close. Returns the number of
 // nodes that the kernel still had.
 size_t refresh_link_counts(const MountRoot& root, const std::vector<NodeId>& ids) {
-  // A descriptor of the mount itself would make umount fail with EBUSY.
-  const FileDescriptor clone(
-      open_tree(root.open_root().get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
-  const FileDescriptor mount(openat(clone.get(), ".", O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor mount(openat(root.open_root().get(), ".", O_DIRECTORY | O_CLOEXEC));
   size_t node_count = 0;
   for (const NodeId id : ids) {
     if (const FileDescriptor file = open_node(mount, id)) {

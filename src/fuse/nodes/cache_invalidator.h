@@ -33,8 +33,7 @@ class CacheInvalidator {
   bool is_pinned(InodeId inode) const;
   // Follows the decrement of KernelNode::open_count.
   void record_release(const KernelNode& node);
-  // Keeps working directories and mounts. Waits until `deadline` at most. Returns false if no path
-  // leads to the mount.
+  // Keeps working directories and mounts. Waits until `deadline` at most. Returns false on failure.
   Task<bool> drop_unused_dentries(Instant deadline);
 
  private:

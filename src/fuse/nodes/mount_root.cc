@@ -15,7 +15,6 @@
 #include <algorithm>
 #include <array>
 
-#include "fuse/nodes/node_table.h"
 #include "fuse/process/mount_table.h"
 
 namespace tandemfs {
@@ -29,16 +28,6 @@ dev_t get_device(const FileDescriptor& file) {
   struct statx status{};
   statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
   return makedev(status.stx_dev_major, status.stx_dev_minor);
-}
-
-std::vector<std::filesystem::path> list_tandemfs_mount_points() {
-  std::vector<std::filesystem::path> paths;
-  for (const MountEntry& mount : read_mount_table(gettid())) {
-    if (mount.is_tandemfs) {
-      paths.push_back(mount.path);
-    }
-  }
-  return paths;
 }
 
 // Leaves the root of a mount unchanged. `context` describes an error.
@@ -115,9 +104,21 @@ FileDescriptor open_node(const FileDescriptor& mount, uint64_t node_id) {
 MountRoot::MountRoot(std::filesystem::path mount_point, const FileDescriptor& root)
     : MountRoot(std::move(mount_point), get_device(root)) {}
 
+// fuse_get_tree returns the superblock of a connection that has one, and creates none without the
+// option rootmode. A helper thread can outlive connection_, whose number may then be reused.
 FileDescriptor MountRoot::open_root() const {
-  FileDescriptor root = open_mount_point();
-  return root ? std::move(root) : open_through_bind_mount();
+  // A helper thread has its own descriptor table, and must close the device before any request.
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+  const FileDescriptor connection(
+      static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), connection_, 0)));
+  const FileDescriptor context(connection ? fsopen("fuse", FSOPEN_CLOEXEC) : -1);
+  const std::string number = std::to_string(connection.get());
+  if (!context || fsconfig(context.get(), FSCONFIG_SET_STRING, "fd", number.c_str(), 0) != 0 ||
+      fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return FileDescriptor();
+  }
+  FileDescriptor root(fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOATIME));
+  return root && get_device(root) == device_ ? std::move(root) : FileDescriptor();
 }
 
 FileDescriptor MountRoot::open_mount_point() const {
@@ -130,20 +131,9 @@ void MountRoot::detach_mount(const FileDescriptor& root) {
 }
 
 bool MountRoot::is_in_mount_table() const {
-  return std::ranges::count(list_tandemfs_mount_points(), mount_point_) > 0;
-}
-
-FileDescriptor MountRoot::open_through_bind_mount() const {
-  for (const std::filesystem::path& path : list_tandemfs_mount_points()) {
-    if (get_device(open_path(path)) != device_) {
-      continue;
-    }
-    const FileDescriptor mount(open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
-    if (get_device(mount) == device_) {
-      return open_node(mount, kRootNodeId);
-    }
-  }
-  return FileDescriptor();
+  return std::ranges::any_of(read_mount_table(gettid()), [&](const MountEntry& mount) {
+    return mount.is_tandemfs && mount.path == mount_point_;
+  });
 }
 
 }  // namespace tandemfs

@@ -29,7 +29,7 @@ FileDescriptor resolve_path(const FileDescriptor& directory, const std::filesyst
 FileDescriptor open_node(const FileDescriptor& mount, uint64_t node_id);
 
 // Leads the daemon's helper threads to the root of one of its mounts. It keeps no descriptor, which
-// would make umount fail.
+// would keep the connection after umount.
 class MountRoot {
  public:
   MountRoot() = default;
@@ -38,8 +38,12 @@ class MountRoot {
   MountRoot(std::filesystem::path mount_point, dev_t device)
       : mount_point_(std::move(mount_point)), device_(device) {}
 
-  // Returns an O_PATH descriptor, which is empty if neither the mount point nor a bind mount in the
-  // daemon's namespace leads to the filesystem.
+  // `connection` is the mount's descriptor of /dev/fuse, which open_root needs.
+  void set_connection(int connection) { connection_ = connection; }
+
+  // Returns an O_PATH descriptor of a new mount of the filesystem, or an empty one. That mount
+  // needs no path, has no mounts below it, and makes no other one busy. Closing the descriptor
+  // waits for an RCU grace period.
   FileDescriptor open_root() const;
   // Returns an O_PATH descriptor, which is empty if the mount point leads to another filesystem.
   FileDescriptor open_mount_point() const;
@@ -51,10 +55,9 @@ class MountRoot {
   static void detach_mount(const FileDescriptor& root);
 
  private:
-  FileDescriptor open_through_bind_mount() const;
-
   std::filesystem::path mount_point_;
   dev_t device_ = 0;
+  int connection_ = -1;
 };
 
 }  // namespace tandemfs

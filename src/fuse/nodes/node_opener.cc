@@ -1,7 +1,6 @@
 #include "fuse/nodes/node_opener.h"
 
 #include <fcntl.h>
-#include <sys/mount.h>
 #include <unistd.h>
 
 #include <boost/container/flat_set.hpp>
@@ -62,11 +61,10 @@ NodeId find_descriptor_node(pid_t thread_id, int descriptor) {
   return uint64_t{words[0]} << 32 | words[1];
 }
 
-// In a detached copy of the mount, no other mount covers the parent.
 NodeId find_dentry_parent(const MountRoot& root, NodeId directory) {
-  const FileDescriptor copy(
-      open_tree(root.open_root().get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
-  const FileDescriptor parent = resolve_path(open_node(open_root_directory(copy), directory), "..");
+  const FileDescriptor mount = root.open_root();
+  const FileDescriptor parent =
+      resolve_path(open_node(open_root_directory(mount), directory), "..");
   return parent ? find_descriptor_node(gettid(), parent.get()) : 0;
 }
 
