@@ -29,10 +29,14 @@ The first test failed without its fix. The second passed two runs without its fi
 
 **Not built.** Holding the bucket's lock from the LOOKUP to the CREATE needs no procfs. But the CREATE needs locks that precede the bucket's, so it would deadlock with another node's change.
 
-**Open.** A call that loses two races can still give ESTALE, with nothing changed, if the directory's inode changes between its permission check and its lookup. The second of those tests is the expected failure.
-From the code, so can one whose restart a moved directory has used, and a caller without the mode in its registers (io_uring, `openat2`, a 32-bit program) that loses one race for a link and another for its target.
+**Third fix.** A call that lost two races still gave ESTALE if the directory's inode changed between its permission check and its lookup. `lookup_open` (`fs/namei.c`) keeps the result of `may_o_create` in a local variable, and
+sends the same LOOKUP whether that check has passed or not. The check reads the kernel's inode, which any other thread's reply may have changed. The node now records each mode and owner that it reads
+for that kernel inode from the check's GETATTR on, and the ACL that it sends to the thread. If all permit the creation, the kernel's check has passed. Otherwise the directory has denied it during the call, and EACCES is right.
+It costs 16 bytes for each kernel inode.
 
-**Why it stays.** `do_filp_open` (`fs/namei.c`, Linux 6.1 and 6.12) repeats a call once after ESTALE. `lookup_open` keeps the result of `may_o_create` in a local variable, and sends the same LOOKUP
-whether that check has passed or not. The check reads the kernel's inode, which any other thread's reply may have changed since this thread's GETATTR. If the inode has changed and permits the creation again, the node
-must choose without knowing: a creation is wrong if the check failed, EACCES is wrong if no state denied it, and ENOENT risks the second race. It chooses the error that changes nothing.
-A history of each mode, owner and ACL that a mount has sent for a directory would decide it. That was not built.
+Without this fix, `RestartedCreateFaultTest.ChmodThatPermitsTheCreationFailsNoCall` failed in two of three runs, and `ChmodOfADirectoryWithAnAclGivesNoEstale` in one.
+With the `chmod` on the node that adds the links, both passed without it: that kernel serializes the two changes.
+
+**Limits,** from the code, and not reproduced. `do_filp_open` repeats a call only once after ESTALE, and a CREATE can return only a regular file. So a call whose restart a moved directory has used can give ESTALE after one race.
+After two, so can a caller without the mode in its registers (io_uring, `openat2`, a 32-bit program) whose races are for a link and its target, and one whose check and lookup are answered by two processes of the node
+with a change of the directory's inode in between. Nothing is changed in any of these.

@@ -10,7 +10,6 @@
 #include "cluster/cached_paths.h"
 #include "cluster/hidden_callers.h"
 #include "cluster/random_directory_changes.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -101,8 +100,9 @@ TEST_F(MovedDirectoryTest, RemovedDirectoryKeepsItsParentIfACachedSuccessorIsRen
 }
 
 TEST_F(MovedDirectoryTest, WalksFinishWhileBothMountsKeepMovingTheirDirectories) {
-  using Clock = std::chrono::steady_clock;
   constexpr size_t kDirectoryCount = 24;
+  constexpr uint64_t kVersionCount = 20;
+  constexpr uint64_t kMoveCount = kDirectoryCount * kVersionCount;
   const auto get_directory_path = [](size_t index, uint64_t version) {
     return fmt::format("queue-{}/{}-{}", version % 3, index, version);
   };
@@ -115,26 +115,23 @@ TEST_F(MovedDirectoryTest, WalksFinishWhileBothMountsKeepMovingTheirDirectories)
     directories.push_back(open_file(local / get_directory_path(index, 0), O_PATH));
     directories.push_back(open_file(remote / get_directory_path(index, 0), O_PATH));
   }
-  const auto deadline = Clock::now() + std::chrono::seconds(6);
-  std::atomic<bool> has_stalled = false;
+  std::atomic<uint64_t> move_count = 0;
   run_in_parallel(kDirectoryCount + directories.size(), [&](size_t index) {
     std::mt19937 random(index);
-    for (uint64_t version = 0; Clock::now() < deadline; ++version) {
-      const auto start_time = Clock::now();
-      if (const Path& mount = random() % 2 == 0 ? local : remote; index < kDirectoryCount) {
-        ASSERT_EQ(try_rename(mount / get_directory_path(index, version),
-                             mount / get_directory_path(index, version + 1)),
-                  0);
-      } else {
-        get_inode_number(directories[index - kDirectoryCount], "..");
-        if (Clock::now() - start_time > std::chrono::seconds(3)) {
-          has_stalled = true;
-        }
-        std::this_thread::sleep_for(std::chrono::milliseconds(10));
-      }
+    for (uint64_t version = 0; index < kDirectoryCount && version < kVersionCount; ++version) {
+      const Path& mount = random() % 2 == 0 ? local : remote;
+      EXPECT_EQ(try_rename(mount / get_directory_path(index, version),
+                           mount / get_directory_path(index, version + 1)),
+                0);
+      ++move_count;
+    }
+    while (index >= kDirectoryCount && move_count < kMoveCount) {
+      const uint64_t initial_count = move_count;
+      get_inode_number(directories[index - kDirectoryCount], "..");
+      EXPECT_LT(move_count - initial_count, kMoveCount / 2) << "moves during one walk";
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
   });
-  EXPECT_INTERMITTENT_BUG(800, !has_stalled);
 }
 
 TEST_F(MovedDirectoryTest, ParentFollowsAMoveBelowMoreThan4096Directories) {

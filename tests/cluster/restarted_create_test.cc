@@ -1,11 +1,13 @@
 // open(O_CREAT) after it has lost a race for its name, which uses up the kernel's only restart.
 
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 
 #include <atomic>
 #include <barrier>
 #include <thread>
 
+#include "format/acl.h"
 #include "known_bugs/fault_fixture.h"
 
 namespace tandemfs {
@@ -131,7 +133,7 @@ class RestartedCreateFaultTest : public FaultFixture {
     if (geteuid() != 0) {
       GTEST_SKIP() << "changing the user ID requires root";
     }
-    start_cluster({.node_count = 2, .lock_server_count = 1});
+    start_cluster({.node_count = 3, .lock_server_count = 1});
     write_file(get_mount(1) / "target", "");
     ASSERT_EQ(chmod((get_mount(1) / "target").c_str(), 0666), 0);
     ASSERT_EQ(mkdir(directory.c_str(), 0777), 0);
@@ -171,6 +173,16 @@ class RestartedCreateFaultTest : public FaultFixture {
     return counts;
   }
 
+  // For 5 s of the race, node 2 gives the directory these modes in turn.
+  std::map<int, size_t> run_race_with_modes(const std::vector<mode_t>& modes) {
+    return run_race([&] {
+      const auto deadline = std::chrono::steady_clock::now() + 5s;
+      for (size_t index = 0; std::chrono::steady_clock::now() < deadline; ++index) {
+        EXPECT_EQ(chmod((get_mount(2) / "directory").c_str(), modes[index % modes.size()]), 0);
+      }
+    });
+  }
+
   const Path directory = get_mount(1) / "directory";
 };
 
@@ -196,7 +208,21 @@ TEST_F(RestartedCreateFaultTest, OpenThatAConcurrentChmodFailsCreatesNoFile) {
       std::this_thread::sleep_for(2ms);
     }
   });
-  EXPECT_INTERMITTENT_BUG(765, !counts.contains(ESTALE));
+  EXPECT_THAT(counts, testing::Each(testing::Key(AnyOf(0, EACCES))));
+}
+
+TEST_F(RestartedCreateFaultTest, ChmodThatPermitsTheCreationFailsNoCall) {
+  EXPECT_THAT(run_race_with_modes({0737, 0777}), testing::ElementsAre(testing::Key(0)));
+}
+
+// Only the ACL permits the creation, and only with the mask of the first two modes.
+TEST_F(RestartedCreateFaultTest, ChmodOfADirectoryWithAnAclGivesNoEstale) {
+  const std::string acl = encode_acl(
+      {{ACL_USER_OBJ, 7}, {ACL_USER, 7, 5001}, {ACL_GROUP_OBJ, 0}, {ACL_MASK, 7}, {ACL_OTHER, 1}});
+  ASSERT_EQ(setxattr(directory.c_str(), "system.posix_acl_access", acl.data(), acl.size(), 0), 0);
+  EXPECT_THAT(run_race_with_modes({0771, 0731}), testing::ElementsAre(testing::Key(0)));
+  EXPECT_THAT(run_race_with_modes({0771, 0731, 0751}),
+              testing::Each(testing::Key(AnyOf(0, EACCES))));
 }
 
 }  // namespace

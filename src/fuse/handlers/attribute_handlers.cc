@@ -78,10 +78,13 @@ Task<Status> GetattrHandler::get_directory_attributes(Request& request, NodeId n
   const KernelNode& kernel_node = context_.nodes.get_node(node);
   context_.walk_barrier.leave_directory(thread_id);
   if (context_.rename_guard.has_restarted_create(thread_id)) {
-    co_await inspect_permission_check(context_, get_credentials(request), kernel_node.inode);
+    co_await inspect_permission_check(context_, get_credentials(request), node);
   }
   if (listing_barrier_.is_closed(node)) {
     co_await listing_barrier_.delay_rename(thread_id, node);
+  }
+  if (context_.move_follower.has_starving_walk()) {
+    co_await context_.move_follower.delay_rename(thread_id);
   }
   CO_TRY(co_await moved_directories_.check_directory_node(thread_id, node));
   const bool is_confirmed_check =

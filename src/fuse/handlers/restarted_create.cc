@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/counter.h"
+#include "fs/inode/permissions.h"
 #include "fuse/process/kernel_stack.h"
 #include "fuse/process/thread_files.h"
 
@@ -35,13 +36,41 @@ Credentials remove_kernel_check(Credentials caller) {
   return caller;
 }
 
+// Repeats acl_permission_check with each mode and owner that the kernel can have had. Any other
+// thread's reply can replace those of the check's own GETATTR.
+Status repeat_kernel_check(const Credentials& caller, const ReplyPermissions::CheckInputs& inputs) {
+  Inode inode;
+  inode.access_acl = inputs.acl;
+  for (const auto& [mode, uid, gid] : inputs.values) {
+    inode.mode = mode;
+    inode.uid = uid;
+    inode.gid = gid;
+    if (!inputs.acl.empty() && (mode & S_IRWXG) != 0) {
+      // The kernel uses the ACL's own mask, even an empty one. S_IRGRP permits no creation.
+      constexpr uint32_t kAclBits = S_IRWXG | S_IRWXO;
+      inode.mode = (mode & ~kAclBits) | (get_acl_permission_bits(inputs.acl) & kAclBits) | S_IRGRP;
+    }
+    TRY(check_permission(caller, inode, W_OK | X_OK));
+  }
+  return {};
+}
+
 // Succeeds only if the kernel's check has passed, so that a CREATE will follow. Fails with ENOENT
 // if that is unknown, and with EACCES if the directory has denied the creation during the call.
-Task<Status> verify_kernel_check(FileSystem& file_system, const Credentials& caller,
-                                 InodeId directory, const CallState::RestartedCreate& create) {
+Task<Status> verify_kernel_check(MountContext& context, const Credentials& caller, NodeId node,
+                                 const CallState::RestartedCreate& create) {
   if (!create.was_permitted) {
     co_return make_error(EACCES);
   }
+  ReplyPermissions& permissions = context.nodes.get_node(node).permissions;
+  if (const auto* const inputs = permissions.find_check(static_cast<pid_t>(caller.thread_id))) {
+    const Status status = repeat_kernel_check(caller, *inputs);
+    permissions.end_check();
+    co_return status;
+  }
+  // The node's previous process has answered the check.
+  FileSystem& file_system = context.file_system;
+  const InodeId directory = context.get_inode(node);
   const Result<Attributes> fields = co_await file_system.get_inode_fields(directory);
   if (fields && fields->change_time_ns == create.directory_change_time_ns) {
     co_return {};
@@ -90,8 +119,9 @@ Task<> record_restarted_create(MountContext& context, pid_t thread_id, EntryName
 
 // Outside its path walk, an open checks the parent only in may_o_create. That shows O_CREAT, a
 // writable mount, and the consent of the security modules that go by paths.
-Task<> inspect_permission_check(MountContext& context, Credentials caller, InodeId directory) {
+Task<> inspect_permission_check(MountContext& context, Credentials caller, NodeId node) {
   const auto thread_id = static_cast<pid_t>(caller.thread_id);
+  const InodeId directory = context.get_inode(node);
   const std::string registers = co_await wait_for_system_call_text(thread_id);
   const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
   Result<Attributes> fields = make_error(ENOENT);
@@ -108,6 +138,10 @@ Task<> inspect_permission_check(MountContext& context, Credentials caller, Inode
   if (hash_registers(registers) != create.register_hash ||
       (!create.is_mode_in_registers && get_time() > create.expiry)) {
     create = {};
+  }
+  // may_o_create holds the directory's i_rwsem exclusively, so no two such checks overlap.
+  if (create.is_creation_checked) {
+    context.nodes.get_node(node).permissions.begin_check(thread_id);
   }
 }
 
@@ -128,7 +162,7 @@ Task<Result<Attributes>> create_for_restarted_call(MountContext& context, Creden
   const Credentials unchecked_caller = remove_kernel_check(caller);
   const InodeId directory = context.get_inode(entry.parent);
   const Status status =
-      co_await verify_kernel_check(context.file_system, unchecked_caller, directory, create);
+      co_await verify_kernel_check(context, unchecked_caller, entry.parent, create);
   Result<Attributes> result = make_error(status ? ENOENT : status.error().code);
   if (status) {
     result = co_await create_or_look_up(context, unchecked_caller, entry, create.mode);

@@ -19,7 +19,7 @@ Task<> record_restarted_create(MountContext& context, pid_t thread_id, EntryName
 
 // These two are for a thread with RenameGuard::has_restarted_create.
 // Precedes the read of the attributes for each GETATTR of a directory.
-Task<> inspect_permission_check(MountContext& context, Credentials caller, InodeId directory);
+Task<> inspect_permission_check(MountContext& context, Credentials caller, NodeId node);
 // For a lookup that has found `entry` absent. Returns its new result: ENOENT, also after creating
 // the file, EACCES if the directory has denied the creation, or a file that has appeared meanwhile,
 // with a reference.

@@ -39,6 +39,11 @@ Task<Status> get_xattr(MountContext& context, Request& request) {
     co_await context.kernel_sizes.get_permissions().prepare_acl_reply(request.get_thread_id(),
                                                                       node);
   }
+  if (auto* const check =
+          context.nodes.get_node(node).permissions.find_check(request.get_thread_id());
+      check != nullptr && name == kAccessAclName) {
+    check->acl = decode_acl(value.value_or("")).value_or(Acl());
+  }
   co_return value ? reply_with_value(request, *value) : tl::unexpected(value.error());
 }
 

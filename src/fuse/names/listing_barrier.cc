@@ -4,7 +4,6 @@
 
 #include "base/counter.h"
 #include "fuse/process/kernel_stack.h"
-#include "fuse/process/thread_files.h"
 
 namespace tandemfs {
 namespace {
@@ -91,11 +90,7 @@ bool ListingBarrier::is_closed(NodeId directory) const {
 }
 
 Task<> ListingBarrier::delay_rename(pid_t thread_id, NodeId directory) {
-  if (is_own_thread(thread_id)) {
-    co_return;
-  }
-  const std::optional<KernelStack> stack = co_await KernelStack::read_stack(thread_id);
-  if (!stack || !stack->is_walking_path() || !stack->is_renaming()) {
+  if (!co_await is_walking_for_rename(thread_id)) {
     co_return;
   }
   delayed_rename_count.add();

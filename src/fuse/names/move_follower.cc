@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "fuse/names/unreferenced_lookup.h"
+#include "fuse/process/kernel_stack.h"
 #include "fuse/process/thread_files.h"
 
 namespace tandemfs {
@@ -25,9 +26,13 @@ constexpr Duration kSlowReplyProcessingTime = 1s;
 // The moves of several directories can form a cycle.
 constexpr Duration kReplacedMoveTimeout = 100ms;
 constexpr Duration kDropTimeout = 1s;
+constexpr Duration kStarvationTimeout = 100ms;
+// From the start of the mount's latest RENAME or RMDIR that may concern a directory.
+constexpr Duration kMaxRenameDelay = 1s;
 constexpr size_t kScanEntryCount = 2048;
 
 Counter failure_count("fuse.unfollowed_directory_moves");
+Counter delayed_rename_count("fuse.renames_delayed_by_walks");
 
 std::string generate_temporary_name() {
   return fmt::format(".tandemfs-{:016x}", generate_random());
@@ -103,6 +108,7 @@ Task<> MoveFollower::wait_for_moving_thread(NodeId id, pid_t thread_id) {
 }
 
 Task<Status> MoveFollower::run_local_change(Task<Status> handler) {
+  last_local_change_time_ = get_time();
   ++local_change_count_;
   BOOST_SCOPE_EXIT_ALL(&) { --local_change_count_; };
   co_return co_await handler;
@@ -135,7 +141,7 @@ Task<Status> MoveFollower::wait_for_current_parent(NodeId id) {
     }
     if (!has_current_parent(node, attributes)) {
       const std::shared_ptr<Correction> correction = start_correction(id);
-      co_await correction->is_finished.wait();
+      co_await wait_for_correction(*correction);
       error_count += correction->error_count == kMaxFailureCount ? 1 : 0;
       if (attributes.link_count == 0 || correction->is_unreachable) {
         error_count = kMaxFailureCount;
@@ -146,6 +152,30 @@ Task<Status> MoveFollower::wait_for_current_parent(NodeId id) {
     }
   }
   co_return make_error(ESTALE);
+}
+
+// A correction that is only slow, as for a scan of a large parent, has had no error.
+Task<> MoveFollower::wait_for_correction(Correction& correction) {
+  do {
+    if (co_await correction.is_finished.wait(get_time() + kStarvationTimeout)) {
+      co_return;
+    }
+  } while (correction.error_count == 0);
+  ++starving_walk_count_;
+  BOOST_SCOPE_EXIT_ALL(&) {
+    if (--starving_walk_count_ == 0) {
+      starvation_ended_.notify_all();
+    }
+  };
+  co_await correction.is_finished.wait();
+}
+
+Task<> MoveFollower::delay_rename(pid_t thread_id) {
+  const Instant deadline = last_local_change_time_ + kMaxRenameDelay;
+  if (get_time() < deadline && co_await is_walking_for_rename(thread_id) && has_starving_walk()) {
+    delayed_rename_count.add();
+    co_await starvation_ended_.wait_until(deadline);
+  }
 }
 
 Task<Status> MoveFollower::wait_for_new_name(NodeId id) {

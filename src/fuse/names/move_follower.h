@@ -10,6 +10,9 @@
 //   answered until the dentry has the right parent.
 // - A lookup of the new name that precedes the move gives the directory a second dentry. If both
 //   stay in use, the primary node gets the name, and the other only the right parent.
+// - While this mount moves directories, nobody waits for it, and its renames delay the helper,
+// whose
+//   plans are then outdated. If a walk starves for that reason, new renames wait for the walk.
 
 #include <map>
 #include <set>
@@ -52,6 +55,9 @@ class MoveFollower {
   bool has_current_parent(const KernelNode& node, const Attributes& attributes) const;
   // Fails if the dentry cannot be moved.
   Task<Status> wait_for_current_parent(NodeId id);
+  bool has_starving_walk() const { return starving_walk_count_ != 0; }
+  // Precedes a GETATTR of a directory while has_starving_walk is true.
+  Task<> delay_rename(pid_t thread_id);
   // Fails if the dentry cannot be moved, and then leaves it to the next lookup to unhash it.
   Task<Status> wait_for_new_name(NodeId id);
   // Whether the helper is moving `id` by a plan that a later rename has outdated. Precedes the
@@ -70,6 +76,8 @@ class MoveFollower {
     Event is_finished;
   };
 
+  // For a path walk.
+  Task<> wait_for_correction(Correction& correction);
   Task<> wait_for_moving_thread(NodeId id, pid_t thread_id);
   Task<> follow_directory(InodeId directory);
   Task<bool> is_unrenamed_without_dentry(NodeId id);
@@ -101,6 +109,9 @@ class MoveFollower {
   CacheInvalidator& invalidator_;
   const MoveWatcher::Follower follower_;
   size_t local_change_count_ = 0;
+  Instant last_local_change_time_ = Instant::min();
+  size_t starving_walk_count_ = 0;
+  WaitQueue starvation_ended_;
   std::map<NodeId, std::shared_ptr<Correction>> corrections_;
   std::set<std::pair<NodeId, Duration>> scheduled_rehashes_;
   std::set<InodeId> watches_;

@@ -3,8 +3,11 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <memory>
+#include <set>
 #include <utility>
 
+#include "format/acl.h"
 #include "fs/types.h"
 
 namespace tandemfs {
@@ -14,6 +17,13 @@ namespace tandemfs {
 class ReplyPermissions {
  public:
   using Values = std::array<uint32_t, 3>;
+
+  // What a thread's permission check in the kernel can have used.
+  struct CheckInputs {
+    pid_t thread_id = 0;
+    std::set<Values> values;  // All that have been read since begin_check.
+    Acl acl;                  // Of the reply to that thread's GETXATTR.
+  };
 
   bool is_stale() const { return state_ == State::kStale; }
   bool is_current() const { return state_ == State::kCurrent; }
@@ -33,6 +43,10 @@ class ReplyPermissions {
 
   void record_read(const Attributes& attributes) {
     ++read_count_;
+    if (check_ && check_->values.insert(get_values(attributes)).second &&
+        check_->values.size() > kMaxCheckValueCount) {
+      end_check();
+    }
     if (std::exchange(values_, get_values(attributes)) != get_values(attributes)) {
       ++version_;
       state_ = state_ == State::kNew ? State::kCurrent : State::kStale;
@@ -60,6 +74,14 @@ class ReplyPermissions {
     }
   }
 
+  // Precedes the read for the GETATTR of the check. Ends the record of any other.
+  void begin_check(pid_t thread_id) { check_ = std::make_shared<CheckInputs>(thread_id); }
+  // Returns null unless that thread's check is being recorded.
+  CheckInputs* find_check(pid_t thread_id) {
+    return check_ && check_->thread_id == thread_id ? check_.get() : nullptr;
+  }
+  void end_check() { check_.reset(); }
+
   void mark_new() { state_ = State::kNew; }
   void mark_current() { state_ = State::kCurrent; }
 
@@ -68,6 +90,9 @@ class ReplyPermissions {
   }
 
  private:
+  // A call can end without a request, and then without end_check.
+  static constexpr size_t kMaxCheckValueCount = 256;
+
   enum class State : uint8_t {
     kNew,          // The kernel has had no reply, and takes the values from the first.
     kStale,        // The kernel may have other values, or take them from a reply.
@@ -75,6 +100,7 @@ class ReplyPermissions {
     kCurrent,
   };
 
+  std::shared_ptr<CheckInputs> check_;
   Values values_{};
   uint32_t version_ = 0;
   uint32_t read_count_ = 0;
