@@ -8,6 +8,9 @@
  * clocks advance by one common tick; under drift, the implementation's margin makes a holder's
  * lease end no later than here.
  *
+ * A heartbeat need not be answered, which covers an overdue one. The node may abandon its admission
+ * at any step, also while a grant is in flight, and is then expelled without a wait.
+ *
  * Each MUTATE_ macro removes one rule. model/check expects a counterexample for each.
  */
 
@@ -42,6 +45,7 @@ byte stored_age;    /* On the disk. */
 byte confirmed_age; /* Of the latest compare-and-write that has been answered. */
 
 bool is_heartbeat_answered;
+bool has_abandoned;
 bool is_write_applied;
 bool is_write_answered = true;
 bool is_expelling; /* In the coordinator's memory only. */
@@ -62,6 +66,15 @@ active proctype run_node() {
   do
   :: d_step { heartbeat_lease = LEASE; is_heartbeat_answered = false }
   :: d_step {
+#ifndef MUTATE_LEASE_AFTER_ABANDONMENT
+       node_lease = 0;
+#endif
+       has_abandoned = true
+     }
+  :: d_step {
+#ifndef MUTATE_GRANT_AFTER_ABANDONMENT
+       !has_abandoned &&
+#endif
        is_heartbeat_answered ->
 #ifdef MUTATE_LEASE_FROM_REPLY_TIME
        node_lease = LEASE;
@@ -113,7 +126,7 @@ active proctype run_coordinators() {
      }
   :: d_step {
 #ifndef MUTATE_NO_LEASE_WAIT
-       expulsion_timer == 0 ->
+       expulsion_timer == 0 || has_abandoned ->
 #endif
        is_expelling = true
      }

@@ -1,13 +1,18 @@
-# 740: a starved node keeps its lease and stalls others (open)
+# 740: a starved node kept its lease and stalled others
 
-**Found by** independent testers of faults. It is the remainder of [36](36-long-stalls.md#the-slow-node), which has the rejected options.
+**Found by** independent testers of faults. It was the remainder of [36](36-long-stalls.md#the-slow-node), which has the rejected options.
 
-**Symptom.** A node that gets the CPU only for moments, but at least 9 times in a lease, is not fenced. Others wait for its locks for more than 3 s if it needs more than 13 such turns to release them.
+**Symptom.** A node that got the CPU only for moments, but at least 9 times in a lease, was not fenced. With a turn every 150 ms and a move into a directory at depth 40 in progress, another node's rename took 5.9 simulated seconds.
 
-**Cause.** A renewal proves 9 turns of the event loop, and not that the node keeps up with revocations.
+**Cause.** A renewal proved 9 turns of the event loop, and not that the node kept up with revocations.
 
-**Test.** `ImpairedNodeTest.StarvedNodeStallsOthersNoLongerThanADeadOne` is an expected failure. With a turn every 150 ms and a move into a directory at depth 40 in progress, another node's rename takes 5.9 simulated seconds.
+**Fix.** The node [gives up its admission](../slow-handoffs.md) once others have waited for its stalls for more than about a lease.
 
-**Fixed part.** A queue of short calls no longer counts, since [their turns are bounded](632-mass-removal-stalls-others.md). The earlier test, in which 40 removals cost 6.9 s, is now `QueuedCallsOfAStarvedNodeStallOthersNoLongerThanADeadOne`.
+**Tests.** `ImpairedNodeTest.StarvedNodeStallsOthersNoLongerThanADeadOne` is the former expected failure. `StarvedWalkTest` has 42 pairs of pauses and turns.
+`AwaitedNodeSurvivesSinglePausesWithinItsLease` checks the other direction.
 
-**Wrong guess.** A walk through 40 directories whose locks the starved node had cached took less than 3 s. The node must have calls of its own in progress.
+**Limit.** A node whose stalls are under 0.1 s, or that runs for over a fifth of the time, is treated as busy. A call that needs more than 30 such turns, or more than one turn after a pause of over 1.5 s, can still take over 3 s. No test has shown one.
+
+**Cost.** See that entry.
+
+**Wrong guess.** A walk through 40 directories whose locks the starved node had cached took less than 3 s. With short turns, the node must have calls of its own in progress.

@@ -1,13 +1,16 @@
-# 888: on slow links, the replay after a restart of the block server never ends (open)
+# 888: on slow links, the replay after a restart of the block server never ended
 
-**Found by** a developer, in the simulator, while writing the test of [887](887-restart-stall-grows-with-the-nodes.md). It has not been tried on real processes.
+**Found by** a developer, in the simulator, while writing the test of [887](887-restart-stall-grows-with-the-nodes.md).
 
-**Symptom.** With 32 nodes whose links each have 80 Mbit/s, no call returned in 5 simulated minutes after a restart of the block server. The coordinator logs
-`replay of all journals will be reassigned: replayer node N: stopped sending heartbeats` every 1.5 s. Service resumes once the links are faster.
+**Symptom.** With 32 nodes whose links each had 80 Mbit/s, no call returned in 5 simulated minutes after a restart of the block server. The coordinator logged
+`replay of all journals will be reassigned: replayer node N: stopped sending heartbeats` every 1.5 s.
 
-**Cause.** The replayer reads 2 MiB of each of 8 journals at once. Its heartbeats queue behind those 16 MiB, which takes more than half a lease below about 130 Mbit/s.
-The coordinator then fences the replay, and the next node starts from the beginning. The simulated link has one queue, as a switch with a deep buffer does. With fair queueing the heartbeats would pass.
+**Cause.** The replayer read 2 MiB of each of 8 journals at once, and its heartbeats queued behind those 16 MiB. The replay of a single journal did the same below about 16 Mbit/s.
 
-**Test.** `SmallRestartStallTest.RecoveryEndsAt40Megabits` is an expected failure.
+**Fix.** `PacedDevice` limits the bytes in flight on a replay's connection to what the link has delivered in 1/20 of a lease, and splits larger requests. Scans of directories had the [same fault](930-scan-fences-its-own-node.md).
 
-**No fix was tried.** The replayer could limit its bytes in flight by their latency, and the coordinator could double its timeout with each reassignment.
+**Tests.** `SmallRestartStallTest.RecoveryEndsAt40Megabits`, `RecoveryWithADeadNodeEndsAt4Megabits` and `ReplayerKeepsItsLeaseAt4Megabits`.
+
+**Cost.** The window starts at 128 KiB and at most doubles in a round trip, so a replay takes about four more round trips.
+
+**Rejected.** A timeout that doubles with each reassignment: the replayer would still lose its own lease, and a dead replayer would be found later.

@@ -39,6 +39,8 @@ struct JournalHeader {
   uint64_t has_mirrors = 0;
   // Of the last journals that another process than their own has replaced. Theirs may still return.
   EarlierOutcomes earlier_outcomes{};
+  // One more than the last record, once the journal's fenced node has verified that. Otherwise 0.
+  uint64_t verified_end_sequence = 0;
 };
 
 Bytes encode_journal_header(const Superblock& superblock, uint32_t slot, JournalHeader header);

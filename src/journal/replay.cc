@@ -133,13 +133,23 @@ Task<Result<std::vector<OpenJournal>>> find_open_journals(BlockDevice& device,
   co_return journals;
 }
 
-Task<Status> scan_journal(OpenJournal& journal, ReplayPlan& plan) {
+// `tail` is what the journal's own node knows, which makes the search for later records redundant.
+Task<Status> scan_journal(OpenJournal& journal, ReplayPlan& plan, JournalTail tail = {}) {
   RecordReader reader(journal.area, journal.header);
   while (true) {
     const JournalHeader cursor = reader.get_cursor();
     journal.positions.push_back(cursor.start_position);
+    if (cursor.start_sequence == cursor.verified_end_sequence) {
+      co_return Status();
+    }
     const auto body = CO_TRY(co_await reader.read_record());
     if (!body) {
+      const bool has_durable_records =
+          tail.journal_id == cursor.journal_id &&
+          std::max(tail.durable_sequence, cursor.durable_sequence) < cursor.start_sequence;
+      if (has_durable_records) {
+        co_return Status();
+      }
       co_return co_await reader.verify_end();
     }
     replayed_record_count.add();
@@ -250,7 +260,7 @@ Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot) 
   co_return co_await run_concurrently(journals.size(), journals.size(), close);
 }
 
-Task<Status> trim_journal(BlockDevice& device, uint32_t slot) {
+Task<Status> trim_journal(BlockDevice& device, uint32_t slot, JournalTail tail) {
   const Superblock superblock = CO_TRY(co_await read_superblock(device));
   auto journals = CO_TRY(co_await find_open_journals(device, superblock, slot));
   if (journals.empty()) {
@@ -258,7 +268,8 @@ Task<Status> trim_journal(BlockDevice& device, uint32_t slot) {
   }
   OpenJournal& journal = journals.front();
   ReplayPlan plan(superblock, /*is_live=*/false);
-  CO_TRY(co_await scan_journal(journal, plan));
+  CO_TRY(co_await scan_journal(journal, plan, tail));
+  journal.header.verified_end_sequence = journal.get_end_sequence();
   const ReplayPlan::Selection missing = CO_TRY(co_await plan.select_missing_updates(device));
   const uint64_t sequence =
       missing.empty() ? journal.get_end_sequence() : missing.begin()->first.sequence;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "journal/journal_tail.h"
 #include "journal/superblock_io.h"
 
 namespace tandemfs {
@@ -14,7 +15,8 @@ Task<Status> replay_journals(BlockDevice& device, std::optional<uint32_t> slot);
 
 // Moves the start of the journal of `slot` past the records whose updates are durably at home, as a
 // checkpoint would have. No node may be running. It needs no other journal, so after a loss of
-// writes all nodes can do it at once, and leave little to the replay of all journals.
-Task<Status> trim_journal(BlockDevice& device, uint32_t slot);
+// writes all nodes can do it at once, and leave little to the replay of all journals. It
+// records the journal's end, so no record may be appended afterwards. `tail` is that of the node.
+Task<Status> trim_journal(BlockDevice& device, uint32_t slot, JournalTail tail = {});
 
 }  // namespace tandemfs

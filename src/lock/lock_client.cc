@@ -69,6 +69,8 @@ class ClusterLockClient final : public LockClient, LockServerLink::Observer {
 
   NodeFileLocks& get_file_locks() override { return file_locks_; }
 
+  LockDemand sample_demand() override { return table_.sample_demand(); }
+
   Task<Error> wait_for_failure() override {
     co_await has_failed_.wait();
     co_return failure_;

@@ -201,6 +201,14 @@ class [[nodiscard]] LockRequest {
   Instant suspension_time_;
 };
 
+// How other nodes have waited for this one since the previous call of LockClient::sample_demand.
+enum class LockDemand : uint8_t {
+  kNone,
+  kAnswered,  // A revocation was pending at some time, or a broadcast or a probe has arrived.
+  // One revocation has been pending since before the latest sample with another result.
+  kUnanswered,
+};
+
 // The cluster locks of one admission. A lock stays cached until it is revoked or evicted. Calls
 // stall, and never fail, while a lock server is replaced. Every wait can be cancelled.
 class LockClient {
@@ -267,6 +275,8 @@ class LockClient {
 
   // Applications' file locks, which share the connections and the lifetime of the admission.
   virtual NodeFileLocks& get_file_locks() = 0;
+
+  virtual LockDemand sample_demand() = 0;
 
   // Waits until a lock server that the view lists as live has been unreachable for so long that
   // the node must give up its admission to unblock the others.

@@ -48,7 +48,7 @@ class LockEntry : public boost::intrusive::list_base_hook<>, public GuardedState
   LockMode guard_mode = LockMode::kNone;      // Of all guards; meaningless without one.
   LockMode mode = LockMode::kNone;            // What the node holds.
   LockMode requested_mode = LockMode::kNone;  // Of the outstanding request.
-  LockMode revoking_mode = LockMode::kNone;   // What another node waits for.
+  LockMode revoking_mode = LockMode::kNone;   // See NodeLockTable::set_revoking_mode.
   uint8_t waiting_writer_count = 0;           // Of the last grant.
 
   bool is_writing_back : 1 = false;
@@ -65,6 +65,7 @@ class LockEntry : public boost::intrusive::list_base_hook<>, public GuardedState
   bool server_has_value : 1 = false;
   bool has_postponed_revocation : 1 = false;  // Under the current grant.
   bool is_revocation_postponed : 1 = false;
+  uint8_t revocation_generation : 1 = 0;  // Index into NodeLockTable::revocation_counts_.
 
   ChangeSummary unreported_changes;
   uint64_t last_change_sequence = 0;  // The journal record of the last of them.

@@ -59,7 +59,9 @@ Task<> LockServerLink::monitor_silence() {
       if (stream_ != nullptr) {
         send_ping();
       }
-      co_await sleep_for(lease_ / kPingsPerLease);
+      next_ping_time_ = get_time() + lease_ / kPingsPerLease;
+      co_await sleep_until(next_ping_time_);
+      detect_long_pause();
       silent_interval_count = has_received_frame_ ? 0 : silent_interval_count + 1;
       if (silent_interval_count == kSilentIntervalsBeforeFailure) {
         observer_.handle_silence(server_id_);
@@ -104,6 +106,13 @@ void LockServerLink::send_ping() {
   send_lock_frame(*stream_, LockFrameType::kPing);
 }
 
+// After a pause, the timer and the frames are handled in either order.
+void LockServerLink::detect_long_pause() {
+  if (const Instant now = get_iteration_time(); now >= next_ping_time_ + lease_ / 2) {
+    resumption_time_ = next_ping_time_ = now;
+  }
+}
+
 void LockServerLink::track_round_trips(LockFrameType received_type) {
   if (received_type == LockFrameType::kPong && !ping_times_.empty()) {
     const Instant now = get_time();
@@ -114,9 +123,14 @@ void LockServerLink::track_round_trips(LockFrameType received_type) {
       counted_pong_time_ = now;
     }
     ping_times_.pop_front();
-  } else if (received_type == LockFrameType::kRevoke && slow_ping_count_ == kMinSlowPingCount) {
-    slow_ping_count_ = 0;
-    observer_.handle_revocation_on_slow_link();
+  } else if (received_type == LockFrameType::kRevoke) {
+    detect_long_pause();
+    if (slow_ping_count_ == kMinSlowPingCount ||
+        get_iteration_time() < resumption_time_ + lease_ / kSlowRoundTripsPerLease) {
+      slow_ping_count_ = 0;
+      resumption_time_ = Instant::min();
+      observer_.handle_revocation_on_slow_link();
+    }
   }
 }
 

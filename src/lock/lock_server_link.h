@@ -24,7 +24,8 @@ class LockServerLink {
     virtual Status handle_frame(const Stream& stream, const Frame& frame) = 0;
     // The server has been silent for 9/8 of a lease. A view drops a dead server sooner than that.
     virtual void handle_silence(uint32_t /*server_id*/) {}
-    // Follows the first revocation after three pings in a row have each taken over 1/32 of a lease.
+    // Follows the first revocation after three pings in a row have each taken over 1/32 of a lease,
+    // and one that has arrived during a pause of this process for half a lease.
     virtual void handle_revocation_on_slow_link() {}
   };
 
@@ -41,6 +42,7 @@ class LockServerLink {
   Task<Status> run_connection();
   Task<> monitor_silence();
   void send_ping();
+  void detect_long_pause();
   void track_round_trips(LockFrameType received_type);
 
   Network& network_;
@@ -52,7 +54,9 @@ class LockServerLink {
   bool has_received_frame_ = false;  // In the current ping interval.
   std::deque<Instant> ping_times_;   // Of the unanswered pings of this connection.
   Instant counted_pong_time_{};
-  int slow_ping_count_ = 0;  // In a row.
+  Instant next_ping_time_ = get_time();
+  Instant resumption_time_ = Instant::min();  // Of the latest long pause.
+  int slow_ping_count_ = 0;                   // In a row.
   TaskScope tasks_;
 };
 

@@ -93,7 +93,8 @@ void NodeLockTable::attach_shard(uint32_t shard_index, Stream& stream, ShardEntr
   for (LockEntry& entry : shard.entries) {
     entry.server_has_value = false;
     // The server forgets the revocation too, so an answer to it could cross a grant.
-    if (std::exchange(entry.revoking_mode, LockMode::kNone) != LockMode::kNone) {
+    if (entry.is_revoked()) {
+      set_revoking_mode(entry, LockMode::kNone);
       revoked_entries.push_back(&entry);
     }
     if (entry.has_request()) {
@@ -151,6 +152,7 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
       handle_notice(frame.message.resource);
       return {};
     case LockFrameType::kBroadcastNotice:
+      has_demand_ = true;
       tasks_.spawn(answer_broadcast(frame.message.resource, frame.query_id,
                                     {frame.value.begin(), frame.value.end()}));
       return {};
@@ -170,6 +172,7 @@ Status NodeLockTable::handle_frame(const Stream& stream, const ResourceFrame& fr
       handle_query_reply(LockFrameType::kSummaryQuery, frame);
       return {};
     case LockFrameType::kSummaryProbe:
+      has_demand_ = true;
       handle_probe(frame.message.resource, frame.query_id);
       return {};
     default:
@@ -245,7 +248,7 @@ void NodeLockTable::handle_revocation(const LockMessage& message) {
     crossed_revocations.add();
     return;
   }
-  entry->revoking_mode = message.mode;
+  set_revoking_mode(*entry, message.mode);
   entry->server_has_value = message.server_has_value != 0;
   advance_entry(*entry);
 }

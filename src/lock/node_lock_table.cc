@@ -177,6 +177,27 @@ void NodeLockTable::advance_entry(LockEntry& entry) {
   erase_entry_if_idle(entry);
 }
 
+void NodeLockTable::set_revoking_mode(LockEntry& entry, LockMode mode) {
+  if (entry.is_revoked() && mode == LockMode::kNone) {
+    --revocation_counts_[entry.revocation_generation];
+  } else if (!entry.is_revoked() && mode != LockMode::kNone) {
+    entry.revocation_generation = revocation_generation_;
+    ++revocation_counts_[revocation_generation_];
+    has_demand_ = true;
+  }
+  entry.revoking_mode = mode;
+}
+
+LockDemand NodeLockTable::sample_demand() {
+  if (revocation_counts_[revocation_generation_ ^ 1] > 0) {
+    return LockDemand::kUnanswered;
+  }
+  const bool had_demand =
+      std::exchange(has_demand_, revocation_counts_[revocation_generation_] > 0);
+  revocation_generation_ ^= 1;
+  return had_demand ? LockDemand::kAnswered : LockDemand::kNone;
+}
+
 void NodeLockTable::admit_waiters(LockEntry& entry) {
   while (!entry.waiters.empty()) {
     LocalWaiter& waiter = entry.waiters.front();
@@ -258,7 +279,7 @@ void NodeLockTable::demote_entry(LockEntry& entry, LockMode retained_mode) {
   sent_releases.add();
   send_message(LockFrameType::kRelease, {.resource = entry.resource, .mode = retained_mode}, value);
   entry.mode = retained_mode;
-  entry.revoking_mode = LockMode::kNone;
+  set_revoking_mode(entry, LockMode::kNone);
   entry.is_sole_holder = false;
   entry.has_no_subscriber = false;
   entry.has_postponed_revocation = entry.is_revocation_postponed = false;
@@ -372,7 +393,7 @@ void NodeLockTable::evict_exclusive_locks() {
     }
     if (entry->needs_contention_notice) {
       // Its guard lasts until a revocation. The server sees an ordinary voluntary release.
-      entry->revoking_mode = LockMode::kExclusive;
+      set_revoking_mode(*entry, LockMode::kExclusive);
       advance_entry(*entry);
     } else {
       evict_entry(*entry);

@@ -47,6 +47,7 @@ class NodeLockTable {
   Task<bool> broadcast(ResourceId resource, uint64_t argument);
   Task<bool> broadcast_message(ResourceId resource, ByteSpan message);
   Task<> broadcast_to_all_holders(ResourceId resource, uint64_t argument);
+  LockDemand sample_demand();
   void close();
   // Returns each lock in kExclusive when it is idle, unless it is used again first.
   void evict_exclusive_locks();
@@ -91,6 +92,8 @@ class NodeLockTable {
 
   LockGuard try_acquire_in_new_epoch(LockEntry& entry, LockMode mode);
   void start_use_epoch() { use_epoch_ += 2; }
+  // Sets the mode that another node waits for, or kNone.
+  void set_revoking_mode(LockEntry& entry, LockMode mode);
   void admit_waiters(LockEntry& entry);
   static LockMode choose_request_mode(const LockEntry& entry);
   std::optional<LockMode> choose_demotion(const LockEntry& entry);
@@ -131,6 +134,11 @@ class NodeLockTable {
   uint32_t use_epoch_ = 1;            // Odd, and so never kNoUseEpoch.
   size_t epoch_insertion_count_ = 0;  // Into the LRU list.
   uint64_t last_query_id_ = 0;
+  // Of the revoked entries. A new one joins revocation_generation_, which sample_demand changes
+  // once the other generation is empty.
+  std::array<size_t, 2> revocation_counts_{};
+  uint8_t revocation_generation_ = 0;
+  bool has_demand_ = false;  // Since the last sample.
   std::array<Shard, kShardCount> shards_;
   // By lock server.
   std::array<LockEntryList<&LockEntry::deferred_return_hook>, kMaxLockServerCount>

@@ -137,6 +137,9 @@ HeartbeatReply Coordinator::handle_heartbeat(Peer& peer) {
   if (!is_node_of_volume(peer)) {
     return {};
   }
+  if (peer.is_heartbeat_overdue) {
+    return {.outcome = HeartbeatOutcome::kOverdue};
+  }
   nodes_.handle_heartbeat(peer.heartbeat);
   dispatcher_.notify_peers_changed();
   HeartbeatReply reply = nodes_.make_reply(peer.heartbeat);

@@ -13,6 +13,7 @@
 
 #include "base/gauge.h"
 #include "base/planted_bug.h"
+#include "block/paced_device.h"
 #include "membership/block_host_prober.h"
 #include "membership/server_link.h"
 #include "membership/wait_share_meter.h"
@@ -84,6 +85,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     identity_.may_have_lease = false;
     increment_join_count();
     set_state(PeerState::kIdleNode);
+    for (ServerLink& link : links_) {
+      link.update_delayed_heartbeat();
+    }
   }
 
   Task<> leave() override {
@@ -107,6 +111,10 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   Instant get_trusted_lease_end() const override {
     return admission_ && views_.get_view().is_member(*admission_) ? trusted_lease_end_
                                                                   : Instant::min();
+  }
+
+  Duration get_slow_round_trip() const override {
+    return get_time() < slow_link_end_ ? slow_round_trip_ : Duration::zero();
   }
 
   void record_ping_wait(Instant start_time) override { ping_waits_.record_wait(start_time); }
@@ -219,12 +227,21 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     return fmt::format("no admission from the coordinator, lock server {}", view.coordinator);
   }
 
+  Duration get_shortest_round_trip() const {
+    return std::ranges::min_element(links_, {}, &ServerLink::get_current_round_trip)
+        ->get_current_round_trip();
+  }
+
+  // A link with a long round trip counts as cut while another is fast.
   ServerMask find_silent_servers() const {
+    const Duration max_round_trip =
+        std::max(timing_.long_round_trip, kSlowServerFactor * get_shortest_round_trip());
     const Instant latest_reply_time =
         std::ranges::max_element(links_, {}, &ServerLink::get_reply_time)->get_reply_time();
     ServerMask mask = 0;
     for (uint32_t server_id = 0; const ServerLink& link : links_) {
-      if (latest_reply_time - link.get_reply_time() > timing_.recent_heartbeat_age) {
+      if (latest_reply_time - link.get_reply_time() > timing_.recent_heartbeat_age ||
+          (link.is_connected() && link.get_current_round_trip() > max_round_trip)) {
         mask |= get_server_bit(server_id);
       }
       ++server_id;
@@ -321,6 +338,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
                 ? Instant::max()
                 : std::max(trusted_lease_end_, start_time + apply_drift_margin(timing_.lease));
       }
+      update_slow_round_trip(reply, get_time() - send_time);
       total_retained_space_ = reply.retained_space;
       if (reply.durable_record > durable_record_) {
         durable_record_ = reply.durable_record;
@@ -330,6 +348,14 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
       }
       lease_renewals_.notify_all();
     }
+  }
+
+  // A short round trip to any lock server shows that the delay is not on this node's side.
+  void update_slow_round_trip(const HeartbeatReply& reply, Duration round_trip) {
+    slow_round_trip_ = reply.is_later_than_others != 0
+                           ? std::min(round_trip, get_shortest_round_trip())
+                           : Duration::zero();
+    slow_link_end_ = get_time() + timing_.peer_timeout;
   }
 
   void fail_join(const Error& error) {
@@ -363,17 +389,19 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   }
 
   Task<Status> replay_with_ticket(ReplayTicket ticket) {
-    const std::unique_ptr<BlockClient> device = CO_TRY(co_await BlockClient::connect_to_owner(
+    const std::unique_ptr<BlockClient> client = CO_TRY(co_await BlockClient::connect_to_owner(
         network_, config_.list_block_servers(), timing_.peer_timeout));
-    CO_TRY(co_await device->register_writer(ticket.registration));
+    CO_TRY(co_await client->register_writer(ticket.registration));
+    // The heartbeats share the link. Without them the ticket, and this node's lease, would end.
+    PacedDevice device(*client, timing_.max_replay_queue_delay);
     if (ticket.is_restoration != 0) {
-      co_return co_await restore_(*device);
+      co_return co_await restore_(device);
     }
     std::optional<uint32_t> slot;
     if (ticket.journal_slot != kAllJournals) {
       slot = static_cast<uint32_t>(ticket.journal_slot);
     }
-    co_return co_await replay_(*device, slot);
+    co_return co_await replay_(device, slot);
   }
 
   Network& network_;
@@ -403,6 +431,8 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   bool has_reclaimed_file_locks_ = false;
   Instant lease_end_ = Instant::min();
   Instant trusted_lease_end_ = Instant::min();
+  Duration slow_round_trip_{};
+  Instant slow_link_end_ = Instant::min();
   WaitShareMeter ping_waits_;
   std::vector<WaitShareMeter> serial_sections_;  // By mount.
   std::optional<Error> refusal_;

@@ -64,6 +64,9 @@ class MembershipClient {
   // node can run, whatever the servers' clocks do. It is Instant::min() without an admission, and
   // with ClockMode::kStoppable unless the coordinator has a power fence.
   virtual Instant get_trusted_lease_end() const = 0;
+  // The shortest round trip to a lock server, if the coordinator has just found this node later
+  // than most others. Otherwise zero.
+  virtual Duration get_slow_round_trip() const = 0;
   // For `status`: a call has waited from `start_time` until now for a ping.
   virtual void record_ping_wait(Instant start_time) = 0;
   // The same for a request during which the kernel runs no other rename of that mount.

@@ -92,6 +92,7 @@ struct Heartbeat {
   // Set by ServerLink.
   uint64_t sequence = 0;
   int64_t send_time_ns = 0;
+  int64_t previous_round_trip_ns = 0;  // Of this connection's previous heartbeat, or 0.
   SharedSettings settings;
   uint64_t view_boot_id = 0;
   uint32_t view_epoch = 0;
@@ -106,7 +107,7 @@ struct Heartbeat {
   uint8_t has_reclaimed_file_locks = 0;  // Of a node, under the admission of its latest join.
   uint8_t replaces_process = 0;      // Of a node with an inherited identity, until it is admitted.
   uint8_t reaches_standby_host = 0;  // Of a node: see BlockHostProber.
-  // Of a node: a bit for each lock server that has been silent while another has answered.
+  // Of a node: a bit for each lock server that has been silent or very slow, unlike another.
   ServerMask silent_server_mask = 0;
   ServerMask slow_server_mask = 0;  // Of a node: those that answer much later than another.
   KnownGeometry geometry;           // Of a node.
@@ -148,6 +149,7 @@ enum class HeartbeatOutcome : uint32_t {
   kSettingsMismatch,
   kNodeIdOutOfRange,
   kOtherIncarnation,
+  kOverdue,  // The heartbeat has renewed nothing. The node sends another at once.
 };
 
 inline constexpr int64_t kNoSendTime = INT64_MIN;
@@ -167,8 +169,10 @@ struct HeartbeatReply {
   RecordVersion
       durable_record;  // For kLeaseGranted or a lock server: a durable view record, or zeros.
   RetainedSpace retained_space;  // For kLeaseGranted: of all members. Zeros in a repeated reply.
-  SharedSettings settings;       // For kSettingsMismatch: the coordinator's.
-  uint64_t slot_count = 0;       // For kNodeIdOutOfRange.
+  // For kLeaseGranted: the heartbeat was late, unlike those of at least half of the other members.
+  uint64_t is_later_than_others = 0;
+  SharedSettings settings;  // For kSettingsMismatch: the coordinator's.
+  uint64_t slot_count = 0;  // For kNodeIdOutOfRange.
 };
 
 inline constexpr uint64_t kAllJournals = UINT64_MAX;

@@ -69,8 +69,11 @@ void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
       (heartbeat.join_count != previous.join_count || heartbeat.state != previous.state)) {
     record_final_heartbeat(heartbeat);
   }
-  const Duration interval =
-      std::min(get_listening_time() - peer.heartbeat_time, timing_.heartbeat_interval);
+  peer.heartbeat_gap = get_listening_time() - peer.heartbeat_time;
+  peer.is_heartbeat_overdue = heartbeat.state == PeerState::kMember &&
+                              peer.heartbeat_gap - Duration(heartbeat.previous_round_trip_ns) >
+                                  timing_.heartbeat_interval + timing_.long_round_trip;
+  const Duration interval = std::min(peer.heartbeat_gap, timing_.heartbeat_interval);
   for (uint32_t server_id = 0; server_id < kMaxLockServerCount; ++server_id) {
     Duration& duration = peer.silence_durations[server_id];
     duration =
@@ -91,8 +94,32 @@ void PeerTable::record_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
 uint32_t PeerTable::count_responsive_nodes() {
   const Duration oldest_time = get_listening_time() - timing_.recent_heartbeat_age;
   return static_cast<uint32_t>(std::ranges::count_if(peers_, [&](const auto& entry) {
-    return entry.second.is_node() && entry.second.heartbeat_time > oldest_time;
+    const Peer& peer = entry.second;
+    return peer.is_node() && peer.heartbeat_time > oldest_time && !peer.is_heartbeat_overdue;
   }));
+}
+
+bool PeerTable::is_heartbeat_late(const Peer& peer) const {
+  return std::max(peer.heartbeat_gap - timing_.heartbeat_interval,
+                  Duration(peer.heartbeat.previous_round_trip_ns)) >= timing_.late_heartbeat_delay;
+}
+
+bool PeerTable::is_later_than_other_members(const Peer& peer) {
+  if (!is_heartbeat_late(peer)) {
+    return false;
+  }
+  const Duration oldest_time =
+      get_listening_time() - timing_.heartbeat_interval - timing_.late_heartbeat_delay;
+  size_t prompt_count = 0;
+  size_t late_count = 0;
+  for (const auto& [peer_id, other] : peers_) {
+    if (other.is_node() && other.heartbeat.state == PeerState::kMember &&
+        other.heartbeat.id != peer.heartbeat.id) {
+      ++(is_heartbeat_late(other) || other.heartbeat_time < oldest_time ? late_count
+                                                                        : prompt_count);
+    }
+  }
+  return prompt_count > 0 && prompt_count >= late_count;
 }
 
 bool PeerTable::is_lock_server_responsive(uint64_t instance) {
@@ -143,6 +170,8 @@ void PeerTable::send_reply(Peer& peer, HeartbeatReply reply) {
   reply.sequence = peer.heartbeat.sequence;
   reply.send_time_ns = peer.heartbeat.send_time_ns;
   reply.join_count = peer.heartbeat.join_count;
+  reply.is_later_than_others =
+      reply.outcome == HeartbeatOutcome::kLeaseGranted && is_later_than_other_members(peer) ? 1 : 0;
   send_membership_message(*peer.stream, MembershipMessage::kHeartbeatReply, reply);
 }
 

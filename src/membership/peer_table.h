@@ -37,6 +37,10 @@ struct Peer {
   // Of a node: it has used another incarnation of the volume, and has to exit.
   bool has_other_incarnation = false;
   Duration heartbeat_time{};
+  Duration heartbeat_gap{};  // From the previous heartbeat, or the connection's start.
+  // Of a member: its known round trip does not explain the gap, so it may have waited in a queue. A
+  // lease from its arrival would add that wait to the stall of the others.
+  bool is_heartbeat_overdue = false;
   // Of a lock server: its latest heartbeat at which it heard enough nodes to serve locks.
   std::optional<Duration> reachable_time;
   // Of a node: how long its heartbeats have continuously reported each lock server as silent.
@@ -150,6 +154,9 @@ class PeerTable {
   // Whether the sender was admitted to a later incarnation, so that the image is the older one.
   bool knows_later_incarnation(const Heartbeat& heartbeat) const;
   bool has_other_incarnation(const Heartbeat& heartbeat) const;
+  bool is_heartbeat_late(const Peer& peer) const;
+  // See HeartbeatReply::is_later_than_others.
+  bool is_later_than_other_members(const Peer& peer);
 
   const SharedSettings settings_;
   const MembershipTiming timing_;

@@ -49,6 +49,11 @@ Duration ServerLink::get_round_trip() const {
              : std::reduce(round_trips_.begin(), round_trips_.end()) / std::ssize(round_trips_);
 }
 
+Duration ServerLink::get_current_round_trip() const {
+  const Duration age = is_answered_.is_set() ? reply_time_ - send_time_ : get_time() - send_time_;
+  return round_trips_.empty() ? timing_.peer_timeout : std::max(round_trips_.back(), age);
+}
+
 Task<> ServerLink::maintain_connection() {
   const Endpoint endpoint = config_.lock_servers[server_id_];
   Instant version_log_time = get_time();
@@ -123,29 +128,42 @@ Task<> ServerLink::maintain_exit_connection() {
   }
 }
 
+void ServerLink::update_delayed_heartbeat() {
+  const Duration delay =
+      get_time() - send_time_ - (is_answered_.is_set() ? timing_.heartbeat_interval : Duration());
+  if (stream_ && std::max(delay, get_current_round_trip()) >= timing_.late_heartbeat_delay) {
+    send_heartbeat(latest_heartbeat_.sequence);
+  }
+}
+
+void ServerLink::send_heartbeat(uint64_t sequence) {
+  Heartbeat heartbeat = owner_.make_heartbeat();
+  heartbeat.sequence = sequence;
+  heartbeat.send_time_ns = get_time().time_since_epoch().count();
+  heartbeat.previous_round_trip_ns = round_trips_.empty() ? 0 : round_trips_.back().count();
+  heartbeat.settings = get_shared_settings(config_);
+  heartbeat.view_boot_id = views_.get_view().boot_id;
+  heartbeat.view_epoch = views_.get_view().epoch;
+  latest_heartbeat_ = heartbeat;
+  send_membership_message(*stream_, MembershipMessage::kHeartbeat, heartbeat);
+}
+
 Task<> ServerLink::send_heartbeats() {
   while (true) {
-    const Instant send_time = get_time();
-    Heartbeat heartbeat = owner_.make_heartbeat();
-    heartbeat.sequence = latest_heartbeat_.sequence + 1;
-    heartbeat.send_time_ns = send_time.time_since_epoch().count();
-    heartbeat.settings = get_shared_settings(config_);
-    heartbeat.view_boot_id = views_.get_view().boot_id;
-    heartbeat.view_epoch = views_.get_view().epoch;
-    latest_heartbeat_ = heartbeat;
+    send_time_ = get_time();
+    send_heartbeat(latest_heartbeat_.sequence + 1);
     is_answered_.reset();
     is_heartbeat_requested_.reset();
-    send_membership_message(*stream_, MembershipMessage::kHeartbeat, heartbeat);
 
-    if (!co_await is_answered_.wait(send_time + timing_.peer_timeout)) {
+    if (!co_await is_answered_.wait(send_time_ + timing_.peer_timeout)) {
       stream_->shut_down();
       co_return;
     }
-    round_trips_.push_back(get_time() - send_time);
-    const Instant due_time = send_time + timing_.heartbeat_interval;
+    round_trips_.push_back(get_time() - send_time_);
+    const Instant due_time = send_time_ + timing_.heartbeat_interval;
     co_await is_heartbeat_requested_.wait(due_time);
     const Duration stall_threshold = timing_.planned_change_scale / 100;
-    if (heartbeat.is_from_node() && get_time() > due_time + stall_threshold) {
+    if (latest_heartbeat_.is_from_node() && get_time() > due_time + stall_threshold) {
       co_await catch_up_after_stall(stall_threshold);
     }
   }
@@ -161,6 +179,9 @@ Task<Error> ServerLink::receive_messages() {
     if (const auto reply = decode_membership_message<HeartbeatReply>(*frame, kHeartbeatReply)) {
       if (reply->sequence == latest_heartbeat_.sequence) {
         is_answered_.set();
+      }
+      if (reply->outcome == HeartbeatOutcome::kOverdue) {
+        request_heartbeat();
       }
       reply_time_ = get_time();
       owner_.handle_reply(latest_heartbeat_, *reply);

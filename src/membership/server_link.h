@@ -13,7 +13,8 @@ namespace tandemfs {
 // indefinitely, sends heartbeats and adopts the views that it receives.
 //
 // A heartbeat is sent only after the previous one was answered. A partition in either direction
-// is therefore silence at the server, and two heartbeats prove a working round trip.
+// is therefore silence at the server, and two heartbeats of one admission prove a working round
+// trip.
 class ServerLink {
  public:
   class Owner {
@@ -34,14 +35,22 @@ class ServerLink {
 
   // Sends the next heartbeat without waiting for the heartbeat interval.
   void request_heartbeat() { is_heartbeat_requested_.set(); }
+  // Sends the owner's state at once if a requested heartbeat would wait for a late reply, or for
+  // the end of a stall. Only for a state that asks for no lease.
+  void update_delayed_heartbeat();
 
   // Does nothing while disconnected; the coordinator then issues a new ticket.
   void send_replay_result(const ReplayResult& result);
+  // Whether the current connection has had a reply.
+  bool is_connected() const { return !round_trips_.empty(); }
   // Of the latest heartbeat reply; initially the time of construction.
   Instant get_reply_time() const { return reply_time_; }
   // The mean of the latest answered heartbeats, because a starved server answers some on time. The
   // peer timeout without a connection.
   Duration get_round_trip() const;
+  // Of the latest answered heartbeat, or the age of an unanswered one if that is longer. The peer
+  // timeout without a connection.
+  Duration get_current_round_trip() const;
 
  private:
   Task<> maintain_connection();
@@ -49,6 +58,7 @@ class ServerLink {
   // Returns when the connection fails, or at `deadline`.
   Task<> send_admission_reports(Instant deadline);
   Task<> send_heartbeats();
+  void send_heartbeat(uint64_t sequence);
   Task<Error> receive_messages();
 
   Network& network_;
@@ -61,6 +71,7 @@ class ServerLink {
   std::unique_ptr<Stream> stream_;
   std::unique_ptr<Stream> exit_stream_;  // Of a node. See ExitConnectionHello.
   Heartbeat latest_heartbeat_;
+  Instant send_time_ = get_time();  // Of the first heartbeat with the latest sequence.
   Instant reply_time_ = get_time();
   boost::circular_buffer<Duration> round_trips_{3};
   Event is_answered_;

@@ -22,6 +22,10 @@ bool SlownessMonitor::should_stand_aside(uint64_t message_count) {
   totals_ = {now, message_count, totals_.tick_count + 1};
   slow_time_ = std::clamp(slow_time_ + (is_reported_slow() ? elapsed : -elapsed), Duration::zero(),
                           timing_.max_slow_time);
+  // The reports have taken two such round trips, and the hand-over takes another.
+  if (elapsed > Duration::zero() && is_reported_slow(timing_.long_round_trip)) {
+    slow_time_ = timing_.max_slow_time;
+  }
   if (slow_time_ == timing_.max_slow_time && is_saturated()) {
     slow_time_ = Duration::zero();
   }
@@ -60,13 +64,17 @@ bool SlownessMonitor::is_saturated() const {
              std::max(kMinSaturatingMessageRate, kMinUsefulCapacityShare * previous_message_rate_);
 }
 
-bool SlownessMonitor::is_reported_slow() {
+bool SlownessMonitor::is_reported_slow(Duration min_round_trip) {
   int balance = 0;
   for (const auto& [peer_id, peer] : peers_.get_peers()) {
     // A report lasts until the next is due. A node waits peer_timeout for a slow server's reply.
     if (peer.is_node() &&
         peers_.has_heartbeat_within(peer, timing_.peer_timeout + timing_.heartbeat_interval)) {
-      balance += (peer.heartbeat.slow_server_mask & get_server_bit(server_id_)) != 0 ? 1 : -1;
+      const Duration round_trip =
+          std::min(peer.heartbeat_gap, Duration(peer.heartbeat.previous_round_trip_ns));
+      const bool is_slow = (peer.heartbeat.slow_server_mask & get_server_bit(server_id_)) != 0 &&
+                           round_trip >= min_round_trip;
+      balance += is_slow ? 1 : -1;
     }
   }
   return balance > 0;

@@ -22,7 +22,8 @@ class SlownessMonitor {
     int64_t tick_count = 0;
   };
 
-  bool is_reported_slow();
+  // Whether most nodes report that, and have had a round trip of `min_round_trip` twice in a row.
+  bool is_reported_slow(Duration min_round_trip = Duration::zero());
   // These are of the time since `onset_`.
   double get_message_rate() const;
   Duration get_tick_delay() const;  // The mean.

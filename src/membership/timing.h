@@ -49,6 +49,11 @@ struct MembershipTiming {
   Duration slow_round_trip = lease / 200;
   Duration max_slow_time = lease / 2;
   Duration slow_server_penalty = 5 * lease;
+  // A node's heartbeat is late if its round trip, or its delay beyond the interval, reaches this.
+  Duration late_heartbeat_delay = lease / 20;
+  // With this round trip, a call that needs a few locks waits as long as for a dead process.
+  Duration long_round_trip = lease / 4;
+  Duration max_replay_queue_delay = lease / 20;  // See PacedDevice.
   // The silence of the block server after which its standby takes over.
   Duration standby_timeout = std::max<Duration>(lease / 2, std::chrono::seconds(1));
   Duration standby_poll_interval = std::chrono::milliseconds(50);

@@ -18,6 +18,10 @@ constexpr size_t kEmptyBucketBytes = sizeof(PageHeader) + sizeof(DirectoryFields
 
 // 2 MiB of pages. The scan runs at full speed while no bucket takes over 5 ms.
 constexpr size_t kMaxWindowSize = 512;
+// The heartbeats queue behind the pages, so each bucket that takes this part of a lease shrinks the
+// window.
+constexpr int kSlowBucketsPerLease = 8;
+constexpr size_t kMinWindowSize = 16;
 constexpr ptrdiff_t kPrefetchedIndexCount = 4;
 
 // Consecutive buckets under one index page.
@@ -216,6 +220,7 @@ Task<Status> BucketReader::fill_window() {
 }
 
 Task<> BucketReader::fetch_bucket(PendingBucket& pending) {
+  const Instant start_time = get_iteration_time();
   const ResourceId resource = get_child_resource(pending.child);
   if (uses_snapshots_ && session_.locks->get_cached_mode(resource) == LockMode::kNone) {
     if (auto bucket = co_await read_snapshot(resource)) {
@@ -224,6 +229,10 @@ Task<> BucketReader::fetch_bucket(PendingBucket& pending) {
   }
   if (!pending.result) {
     pending.result = co_await read_locked_bucket(pending.child.first_hash);
+  }
+  if (get_iteration_time() - start_time >
+      session_.node.options.cluster.lease / kSlowBucketsPerLease) {
+    max_window_size_ = std::max(max_window_size_ - 2, kMinWindowSize);  // read_bucket adds 1.
   }
   if (&pending == &window_.front()) {
     front_completed_.notify_all();

@@ -9,6 +9,7 @@
 #include "fs/coherence/page_cache.h"
 #include "fs/coherence/permission_subscriber.h"
 #include "fs/coherence/size_subscriber.h"
+#include "fs/node/handoff_monitor.h"
 #include "journal/replay.h"
 
 namespace tandemfs {
@@ -221,10 +222,11 @@ Task<Status> SessionSupervisor::restore_journal(BlockDevice& device) {
   }
   co_await PageCache::wait_for_dropped_pages(node_);
   const JournalArea area(device, node_.superblock, node_.options.node_id);
-  if (const std::optional<JournalTail> tail = previous_tail_) {
+  const std::optional<JournalTail> tail = previous_tail_;
+  if (tail) {
     CO_TRY(co_await verify_journal_tail(area, *tail));
   }
-  co_return co_await trim_journal(device, area.get_slot());
+  co_return co_await trim_journal(device, area.get_slot(), tail.value_or(JournalTail{}));
 }
 
 void SessionSupervisor::start_membership_client() {
@@ -343,6 +345,8 @@ Task<Result<Error>> SessionSupervisor::run_session() {
   watchers.spawn(end.watch(session_->device->wait_for_failure()));
   watchers.spawn(end.watch(session_->locks->wait_for_failure()));
   watchers.spawn(end.watch(wait_for_expulsion(node_.membership->get_view_tracker(), admission)));
+  watchers.spawn(end.watch(
+      wait_for_slow_handoffs(*session_->locks, *node_.membership, options.cluster.lease)));
   watchers.spawn(end.watch(wait_for_suspension()));
   watchers.spawn(end.watch_for_error(open_session(admission)));
   const Error reason = co_await end.wait();

@@ -77,6 +77,7 @@ TEST_F(ImpairedNodeTest, QueuedCallsOfAStarvedNodeStallOthersNoLongerThanADeadOn
 
 // The move needs a turn for the lock of each ancestor, while it has that of the source directory.
 TEST_F(ImpairedNodeTest, StarvedNodeStallsOthersNoLongerThanADeadOne) {
+  expect_faults();
   const InodeId source = create_directory(0, root, "source");
   create_directory(0, source, "moved");
   InodeId destination = root;
@@ -91,7 +92,61 @@ TEST_F(ImpairedNodeTest, StarvedNodeStallsOthersNoLongerThanADeadOne) {
   wait_while_node_0_is_starved(call);
   ASSERT_TRUE(call->error);
   ASSERT_TRUE(wait_for_call(move));
-  EXPECT_KNOWN_BUG(740, call->duration <= kMaxStall) << call->duration / 1ms << " ms";
+  EXPECT_LE(call->duration / 1ms, kMaxStall / 1ms);
+}
+
+// The parameters are the durations of node 0's pauses and turns, in ms.
+class StarvedWalkTest : public ImpairedNodeTest,
+                        public testing::WithParamInterface<std::tuple<int, int>> {};
+
+// Each handoff takes 30 ms, so a turn that renews the lease can be too short for the walk.
+TEST_P(StarvedWalkTest, StallIsShort) {
+  constexpr int kDepth = 6;
+  const auto [pause_ms, turn_ms] = GetParam();
+  expect_faults();
+  create_path(kDepth);
+  simulator.get_network().set_queue_delay("node1", 10ms);
+  SimulatedProcess& starved = get_process(0);
+  starved.pause();
+  const PendingCall call = start_call(1, resolve_path(1, kDepth));
+  for (int turn = 0; turn < 600 && !wait_for_call(call, pause_ms * 1ms); ++turn) {
+    starved.resume();
+    simulator.run_for(turn_ms * 1ms);
+    starved.pause();
+  }
+  starved.resume();
+  ASSERT_TRUE(call->error);
+  EXPECT_LE(call->duration / 1ms, kMaxStall / 1ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(PausesAndTurns, StarvedWalkTest,
+                         testing::Combine(testing::Values(150, 300, 500, 800, 1200, 1600),
+                                          testing::Values(1, 5, 25, 50, 100, 200, 400)));
+
+TEST_F(ImpairedNodeTest, AwaitedNodeSurvivesSinglePausesWithinItsLease) {
+  for (const Duration pause : {500ms, 1000ms, 1700ms, 1700ms}) {
+    const InodeId directory = create_directory(0, root, std::to_string(list(0, root).size()));
+    get_process(0).pause();
+    const PendingCall call = start_create(1, directory, "message");
+    EXPECT_FALSE(wait_for_call(call, pause));
+    get_process(0).resume();
+    ASSERT_TRUE(wait_for_call(call));
+    simulator.run_for(400ms);
+  }
+}
+
+TEST_F(ImpairedNodeTest, NoNodeIsFencedIfAllAreEquallySlow) {
+  constexpr int kDepth = 12;
+  create_path(kDepth);
+  for (uint32_t node = 0; node < 3; ++node) {
+    simulator.get_network().set_queue_delay(HostId{Role::kNode, node}.get_name(), 300ms);
+  }
+  EXPECT_TRUE(wait_for_call(start_call(1, resolve_path(1, kDepth))));
+}
+
+TEST_F(ImpairedNodeTest, SlowNodeThatNobodyAwaitsIsNotFenced) {
+  simulator.get_network().set_queue_delay("node0", 400ms);
+  simulator.run_for(30s);
 }
 
 // The link has 200 kbit/s. Its queue stays short enough for the heartbeats to renew the lease.
@@ -112,7 +167,18 @@ TEST_F(ImpairedNodeTest, NodeWithAVeryLongRoundTripStallsOthersNoLongerThanADead
   simulator.get_network().set_queue_delay("node0", 450ms);
   const PendingCall call = start_call(1, resolve_path(1, kDepth));
   ASSERT_TRUE(wait_for_call(call));
-  EXPECT_KNOWN_BUG(481, call->duration <= kMaxStall) << call->duration / 1ms << " ms";
+  EXPECT_LE(call->duration / 1ms, kMaxStall / 1ms);
+}
+
+TEST_F(ImpairedNodeTest, ListingNodeKeepsItsLeaseAt2Megabits) {
+  constexpr size_t kNameCount = 12'000;
+  const InodeId directory = create_directory(1, root, "directory");
+  const InodeId file = create_file(1, root, "file");
+  for (size_t index = 0; index < kNameCount; ++index) {
+    ASSERT_TRUE(link(1, file, directory, std::string(200, 'x') + std::to_string(index)));
+  }
+  simulator.get_network().set_byte_time("node0", 4us);
+  EXPECT_EQ(list(0, directory).size(), kNameCount + 2);  // With "." and ".."
 }
 
 TEST_F(ImpairedNodeTest, CallsReturnWhileNoLockServerReachesAllNodes) {
