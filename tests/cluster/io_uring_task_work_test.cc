@@ -21,7 +21,7 @@ class IoUringTaskWorkTest : public PageCacheTest {
     if (!is_io_uring_permitted()) {
       GTEST_SKIP() << "io_uring is not permitted";
     }
-    ASSERT_EQ(io_uring_queue_init(2, &ring_.emplace(), 0), 0);
+    ASSERT_EQ(io_uring_queue_init(4, &ring_.emplace(), 0), 0);
     std::array<int, 2> sockets{};
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()), 0);
     sockets_ = {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
@@ -35,7 +35,8 @@ class IoUringTaskWorkTest : public PageCacheTest {
     PageCacheTest::TearDown();
   }
 
-  // These two return the result of the linked write. In the first, the other call is a write(2).
+  // These two return the result of the last linked write. In the first, the other call is a
+  // write(2).
   int write_after_socket_write(const FileDescriptor& file, std::string_view data, int flags) {
     char byte = 0;
     io_uring_sqe* const receive = io_uring_get_sqe(&*ring_);
@@ -82,6 +83,8 @@ class IoUringTaskWorkTest : public PageCacheTest {
     EXPECT_EQ(records[0].size(), 0) << "returned appends are missing";
   }
 
+  std::string linked_overwrite;  // Unless empty, ends the chain, at the second page.
+
  private:
   int run_linked_write(io_uring_sqe* first, const FileDescriptor& file, std::string_view data,
                        int flags, const std::function<void()>& call) {
@@ -89,10 +92,15 @@ class IoUringTaskWorkTest : public PageCacheTest {
     io_uring_sqe* const write = io_uring_get_sqe(&*ring_);
     io_uring_prep_write(write, file.get(), data.data(), data.size(), 0);
     write->rw_flags = flags;
-    io_uring_submit(&*ring_);
+    if (!linked_overwrite.empty()) {
+      write->flags |= IOSQE_IO_LINK;
+      io_uring_prep_write(io_uring_get_sqe(&*ring_), file.get(), linked_overwrite.data(),
+                          linked_overwrite.size(), kPageBytes);
+    }
+    const int operation_count = io_uring_submit(&*ring_);
     call();
     int result = 0;
-    for (int count = 0; count < 2; ++count) {
+    for (int count = 0; count < operation_count; ++count) {
       io_uring_cqe* completion = nullptr;
       while (io_uring_wait_cqe(&*ring_, &completion) == -EINTR) {
       }
@@ -114,6 +122,15 @@ TEST_F(IoUringTaskWorkTest, OverwriteAfterALongWriteIsStored) {
   ASSERT_EQ(run_with_io_uring([&](io_uring_sqe* operation) {
               io_uring_prep_write(operation, file.get(), new_data.data(), kPageBytes, kPageBytes);
             }),
+            kPageBytes);
+  EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'b'), kPageBytes);
+}
+
+// Both writes have the same registers and the same count of finished write calls.
+TEST_F(IoUringTaskWorkTest, OverwriteInTheChainOfALongWriteIsStored) {
+  linked_overwrite.assign(kPageBytes, 'b');
+  EXPECT_EQ(write_after_socket_write(open_on(0, O_WRONLY | O_DIRECT),
+                                     std::string(512 * kKibibyte, 'a'), 0),
             kPageBytes);
   EXPECT_EQ(std::ranges::count(read_file(get_mount(1) / "file"), 'b'), kPageBytes);
 }
