@@ -14,6 +14,6 @@ The descriptor of an io_uring call is unknown, so each of its known sources gets
 
 **Cost.** `getcwd` in such a source gives ENOENT for about 50 ms.
 
-**What remains.** A source with mounts on or below it keeps its node. The remainder of [301](301-rename-hides-its-source.md) is unchanged and was not reproduced: a call that ends without a request leaves its restart counted against the thread's next call.
+**What remains.** A source with mounts on or below it keeps its node. The remainder of [301](301-rename-hides-its-source.md) is [974](974-earlier-restart-counts-against-a-rename.md).
 
 **Failed attempts and wrong guesses.** Keeping the kernel's EINVAL if the volume agreed at the source's lookup would have been legal, but does not help io_uring.

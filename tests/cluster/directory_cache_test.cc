@@ -6,6 +6,9 @@
 #include <sys/xattr.h>
 
 #include <atomic>
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <future>
 #include <random>
 #include <vector>
@@ -41,6 +44,43 @@ class DirectoryCacheTest : public ClusterTest, public testing::WithParamInterfac
 
   // Returns when an open of `relative_path` on the first mount needs no LOOKUP.
   void cache_local_directory(const Path& relative_path) { cache_directory(local / relative_path); }
+
+  // Returns the error of a rename with RENAME_NOREPLACE by the thread of `caller`. The target's
+  // lookup waits for node 2 while the source `name`, which has had no lookup, is removed. The
+  // target appears afterwards.
+  int rename_during_removal(boost::asio::thread_pool& caller, const std::string& name,
+                            bool restores_source) {
+    create_directories(local / name / "from" / name);
+    create_directories(local / name / "to");
+    const FileDescriptor from = open_file(local / name / "from", O_PATH);
+    const FileDescriptor to = open_file(local / name / "to", O_PATH);
+    const FileDescriptor remote_from = open_file(remote / name / "from", O_PATH);
+    const FileDescriptor other_to = open_file(get_mount(2) / name / "to", O_PATH);
+    cache_local_directory(Path(name) / "from" / name);
+    EXPECT_EQ(get_errno(mknodat(other_to.get(), "other", S_IFREG | 0644, 0)), 0);
+    pause_process("node-2");
+    std::future<int> result =
+        boost::asio::post(caller, std::packaged_task<int()>([&] {
+                            return get_errno(renameat2(from.get(), name.c_str(), to.get(), "target",
+                                                       RENAME_NOREPLACE));
+                          }));
+    EXPECT_EQ(result.wait_for(30ms), std::future_status::timeout);
+    auto removal = std::async(std::launch::async, [&] {
+      return get_errno(unlinkat(remote_from.get(), name.c_str(), AT_REMOVEDIR));
+    });
+    const Path second_mount = remote.string() + ".1";
+    EXPECT_TRUE(wait_until([&] { return list_names(second_mount / name / "from").empty(); }));
+    pause_process("node-0");
+    signal_process("node-2", SIGCONT);
+    EXPECT_TRUE(wait_until_node_is_absent(0));
+    write_file(remote / name / "to/target", "");
+    if (restores_source) {
+      create_directories(second_mount / name / "from" / name);
+    }
+    signal_process("node-0", SIGCONT);
+    EXPECT_EQ(removal.get(), 0);
+    return result.get();
+  }
 
   Path local;
   Path remote;
@@ -95,32 +135,16 @@ TEST_P(DirectoryCacheTest, RemovalRevokesTheEntryIfNoPathLeadsToTheMount) {
   EXPECT_EQ(query_counter("node-0", "fuse.waits_for_entry_expiry"), 0);
 }
 
-// The target's lookup waits for node 2 while the source, which has had no lookup, is removed.
 TEST_P(DirectoryCacheTest, RenameOfACachedSourceSeesNoTargetThatAppearedAfterItsRemoval) {
-  create_directories(local / "from/source");
-  create_directories(local / "to");
-  const FileDescriptor from = open_file(local / "from", O_PATH);
-  const FileDescriptor to = open_file(local / "to", O_PATH);
-  const FileDescriptor remote_from = open_file(remote / "from", O_PATH);
-  const FileDescriptor other_to = open_file(get_mount(2) / "to", O_PATH);
-  cache_local_directory("from/source");
-  ASSERT_EQ(get_errno(mknodat(other_to.get(), "other", S_IFREG | 0644, 0)), 0);
-  pause_process("node-2");
-  auto result = std::async(std::launch::async, [&] {
-    return get_errno(renameat2(from.get(), "source", to.get(), "target", RENAME_NOREPLACE));
-  });
-  EXPECT_EQ(result.wait_for(30ms), std::future_status::timeout);
-  auto removal = std::async(std::launch::async, [&] {
-    return get_errno(unlinkat(remote_from.get(), "source", AT_REMOVEDIR));
-  });
-  EXPECT_TRUE(wait_until([&] { return list_names(remote.string() + ".1/from").empty(); }));
-  pause_process("node-0");
-  signal_process("node-2", SIGCONT);
-  EXPECT_TRUE(wait_until_node_is_absent(0));
-  write_file(remote / "to/target", "");
-  signal_process("node-0", SIGCONT);
-  EXPECT_EQ(removal.get(), 0);
-  EXPECT_EQ(result.get(), ENOENT);
+  boost::asio::thread_pool caller(1);
+  EXPECT_EQ(rename_during_removal(caller, "source", /*restores_source=*/false), ENOENT);
+}
+
+// The first call is restarted, and then ends without a request.
+TEST_P(DirectoryCacheTest, RenameOfACachedSourceIsRestartedAfterAnEarlierRestart) {
+  boost::asio::thread_pool caller(1);
+  EXPECT_EQ(rename_during_removal(caller, "first", /*restores_source=*/true), EEXIST);
+  EXPECT_EQ(rename_during_removal(caller, "second", /*restores_source=*/false), ENOENT);
 }
 
 // The thread's latest lookup of the source's name has found another directory.

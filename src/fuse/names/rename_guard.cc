@@ -349,8 +349,7 @@ Task<Status> RenameGuard::check_source_change(pid_t thread_id, const History& hi
 }
 
 bool RenameGuard::may_have_cached_source(const History& history) const {
-  return entry_cache_.has_revoked_entry(history.source_time) && history.may_restart &&
-         !history.is_rename_target;
+  return entry_cache_.has_revoked_entry(history.source_time) && !history.is_rename_target;
 }
 
 // The restarted call uses no cached entry.
@@ -382,6 +381,14 @@ Task<Status> RenameGuard::check_cached_source(pid_t thread_id, const History& hi
     co_return {};
   }
   const SystemCall call = co_await inspect_system_call(thread_id);
+  // A restarted call has looked its source up. If this lookup, which follows none, cannot be that
+  // of the source, the recorded restart was therefore of an earlier call that has ended without a
+  // request.
+  const bool may_be_source =
+      call.kind != SystemCall::Kind::kRename || call.source.filename() == call.target.filename();
+  if (may_be_source && !history.may_restart) {
+    co_return {};
+  }
   if ((call.kind == SystemCall::Kind::kRename &&
        std::ranges::count(changed_names, call.source.filename().native()) == 0) ||
       !co_await may_be_target_lookup(thread_id, call, history.current.get_entry_name().name)) {
