@@ -157,6 +157,11 @@ class NbdClient final : public BlockClient {
     co_return Registration{next.boot_id, next.slot, next.generation};
   }
 
+  Task<Result<uint64_t>> count_connections(uint32_t slot) override {
+    const Bytes reply = CO_TRY(co_await execute(nbd::kCountConnections, 0, slot, 0));
+    co_return nbd::decode_struct<nbd::Big64>(reply)->value();
+  }
+
   Task<Result<bool>> compare_and_write(uint64_t offset, ByteSpan expected, ByteSpan replacement,
                                        Durability durability) override {
     if (expected.size() != replacement.size()) {
@@ -392,7 +397,7 @@ class NbdClient final : public BlockClient {
                     request.offset.value(), request.length.value(), Error{code}.to_string());
     if (request.command == nbd::kRead || request.command == nbd::kFence ||
         request.command == nbd::kExtend || request.command == nbd::kTrim ||
-        request.command == nbd::kAllocate) {
+        request.command == nbd::kAllocate || request.command == nbd::kCountConnections) {
       return Error{request.command == nbd::kRead ? EIO : code, std::move(message)};
     }
     if (code == EINVAL) {

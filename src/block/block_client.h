@@ -63,6 +63,10 @@ class BlockClient : public BlockDevice {
   // drained, and returns the slot's next registration. Needs no registration itself.
   virtual Task<Result<Registration>> fence(uint32_t slot) = 0;
 
+  // Counts the open connections that have registered in the node slot `slot`, fenced ones included.
+  // The server closes a fenced connection once its host stops acknowledging.
+  virtual Task<Result<uint64_t>> count_connections(uint32_t slot) = 0;
+
   Task<Result<bool>> compare_and_write(uint64_t offset, ByteSpan expected, ByteSpan replacement,
                                        Durability durability) override = 0;
 

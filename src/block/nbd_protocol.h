@@ -94,6 +94,7 @@ enum Command : uint16_t {
   kAllocate = 0x7411,
   kHoldWrites = 0x7412,
   kReleaseWrites = 0x7413,
+  kCountConnections = 0x7414,  // The offset field is the slot.
 };
 
 // Each value equals the Linux errno of the same meaning.
@@ -171,7 +172,7 @@ struct Request {
     if (command == kFence) {
       return sizeof(RegistrationPayload);
     }
-    if (command == kExtend) {
+    if (command == kExtend || command == kCountConnections) {
       return sizeof(Big64);
     }
     return command == kRead ? length.value() : 0;

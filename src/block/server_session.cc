@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/scope_exit.hpp>
 
 #include "base/counter.h"
 #include "base/planted_bug.h"
@@ -32,6 +33,7 @@ constexpr Duration kOwnershipPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kKeepaliveInterval = std::chrono::milliseconds(25);
 // Replies count against the buffer budget until the send buffer has at most this size.
 constexpr size_t kMaxUncountedSendBytes = 256 * kKibibyte;
+constexpr Duration kHostProbeInterval = std::chrono::milliseconds(500);
 // Of a reply to a block status request. The client asks again for the rest.
 constexpr size_t kMaxExtentCount = 16384;
 
@@ -85,6 +87,7 @@ Task<> ServerSession::serve_requests() {
     stream_.close();
     is_closed_ = true;
   }
+  monitor_scope_.reset();
   co_await operations_.join();
   co_await stream_.wait_for_send_buffer(0);
   stream_.shut_down();
@@ -231,6 +234,14 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
       co_return co_await extend(operation);
     case nbd::kAllocate:
       co_return co_await allocate_range(operation);
+    case nbd::kCountConnections: {
+      if (request.offset >= kNodeSlotCount) {
+        co_return make_error(nbd::kErrorInvalid);
+      }
+      Bytes reply;
+      append_struct(reply, nbd::Big64(registry_.connection_counts[request.offset].load()));
+      co_return reply;
+    }
     case nbd::kHoldWrites:
       co_return co_await hold_writes(request.offset);
     case nbd::kReleaseWrites:
@@ -443,7 +454,26 @@ Status ServerSession::register_writer(ByteSpan payload) {
   const Registration registration{decoded->boot_id, decoded->slot, decoded->generation};
   TRY(check_not_fenced(registration));
   registration_ = registration;
+  if (registration.slot < kNodeSlotCount && features_.accepts_keepalives) {
+    monitor_scope_.emplace().spawn_inline(monitor_node(registration.slot));
+  }
   return {};
+}
+
+// The kernel of a paused node acknowledges the keepalives. A node that runs closes the connection.
+Task<> ServerSession::monitor_node(uint32_t slot) {
+  std::atomic<uint32_t>& connection_count = registry_.connection_counts[slot];
+  ++connection_count;
+  BOOST_SCOPE_EXIT_ALL(&) { --connection_count; };
+  while (check_not_fenced(registration_)) {
+    co_await sleep_for(kHostProbeInterval);
+  }
+  while (stream_.is_peer_host_responsive()) {
+    co_await stream_.wait_for_send_buffer(nbd::kMaxBytesInFlight);
+    send_reply({.command = nbd::kPing, .cookie = nbd::kKeepaliveCookie}, nbd::kErrorStale);
+    co_await sleep_for(kHostProbeInterval);
+  }
+  stream_.close();
 }
 
 Status ServerSession::check_not_fenced(const std::optional<Registration>& registration) const {

@@ -63,6 +63,9 @@ class ServerSession {
   Task<Result<Bytes>> write_batch(Operation& operation);
 
   Status register_writer(ByteSpan payload);
+  // Counts the connection in WriteRegistry::connection_counts until it is cancelled or the host of
+  // the fenced node stops acknowledging.
+  Task<> monitor_node(uint32_t slot);
   Status check_not_fenced(const std::optional<Registration>& registration) const;
   Status check_range(uint64_t offset, uint64_t length, int beyond_end_error) const;
   void send_reply(const nbd::Request& request, int error_code, ByteSpan payload = {});
@@ -88,6 +91,7 @@ class ServerSession {
   WaitQueue lazy_reply_waiters_;  // For the next reply to a durable request.
   WaitQueue capacity_waiters_;
   TaskScope operations_;
+  std::optional<TaskScope> monitor_scope_;
 };
 
 }  // namespace tandemfs

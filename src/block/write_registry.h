@@ -61,6 +61,9 @@ class WriteRegistry {
   // Makes every later `admit` wait until it is cancelled. Returns whether no write is in flight.
   bool stop_admission();
 
+  // Of each node slot: the open connections that have registered with any of its generations.
+  std::array<std::atomic<uint32_t>, kNodeSlotCount> connection_counts{};
+
  private:
   bool has_write_before(const Registration& registration);
 

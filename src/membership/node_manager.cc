@@ -120,6 +120,7 @@ NodeManager::NodeManager(ServerContext& context, ViewPublisher& publisher,
     scope_.spawn(recover_volume(find_full_replay_reason(predecessor.record)));
   }
   scope_.spawn(history_.write_entries());
+  scope_.spawn(poll_array_connections());
 }
 
 void NodeManager::inherit_leases(const Predecessor& predecessor) {
@@ -456,6 +457,28 @@ void NodeManager::restart_reclaim_pause(uint32_t node_id) {
       (is_overdue ? context_.timing.max_overdue_time : context_.timing.max_reclaim_pause);
 }
 
+// A paused node opens no connection to a lock server that has restarted.
+Task<> NodeManager::poll_array_connections() {
+  const auto poll_node = [this](uint32_t node_id) -> Task<> {
+    const Result<uint64_t> count = co_await context_.array.count_connections(node_id);
+    slots_[node_id].has_array_connection = count.value_or(0) > 0;
+  };
+  while (true) {
+    co_await sleep_for(context_.timing.peer_timeout);
+    TaskScope polls;
+    for (uint32_t node_id = 0; node_id < context_.slot_count; ++node_id) {
+      if (draft_.node_flags[node_id].recent_failure != 0 && !draft_.is_active(node_id) &&
+          !context_.peers.is_node_connected_to_any_server(node_id) &&
+          !context_.peers.has_node_exited(node_id)) {
+        polls.spawn(poll_node(node_id));
+      } else {
+        slots_[node_id].has_array_connection = false;
+      }
+    }
+    co_await polls.join();
+  }
+}
+
 void NodeManager::update_reclaim_pause(uint32_t node_id, Duration now) {
   NodeFlags& flags = draft_.node_flags[node_id];
   if (flags.recent_failure == 0) {
@@ -470,7 +493,8 @@ void NodeManager::update_reclaim_pause(uint32_t node_id, Duration now) {
     flags.recent_failure = was_connected ? kGracePeriod : flags.recent_failure;
     pause_end = std::min(pause_end, now + context_.timing.max_reclaim_pause);
   } else if ((now >= pause_end || flags.recent_failure == kOverdueNode || was_connected) &&
-             context_.peers.is_node_connected_to_any_server(node_id)) {
+             (slots_[node_id].has_array_connection ||
+              context_.peers.is_node_connected_to_any_server(node_id))) {
     flags.recent_failure = kConnectedNode;
     restart_reclaim_pause(node_id);
   } else if (was_connected || (now >= pause_end && flags.recent_failure == kGracePeriod)) {

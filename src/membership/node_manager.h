@@ -46,6 +46,9 @@ class NodeManager {
     // The join token of an admission from before the block server's restart.
     std::optional<uint32_t> stale_join_token;
     Duration reclaim_pause_end{};
+    // The latest answer of the block server about a failed node that no lock server has a
+    // connection to.
+    bool has_array_connection = false;
     // A rejoining node keeps its file locks until the earlier of these. Heartbeats renew the first.
     // The second applies only once the servers have been available for a lease.
     Duration rejoin_deadline{};
@@ -95,6 +98,7 @@ class NodeManager {
   bool has_node_ended(uint32_t node_id);
   void update_file_lock_retention(uint32_t node_id, Duration now);
   void restart_reclaim_pause(uint32_t node_id);
+  Task<> poll_array_connections();
   void update_reclaim_pause(uint32_t node_id, Duration now);
   Duration get_listening_time() { return context_.peers.get_listening_time(); }
 

@@ -21,7 +21,24 @@ TEST_F(AbsentNodeTest, UnlinkedFileSurvivesALongPauseOnAFullVolume) {
   EXPECT_EQ(byte, 'd');
 }
 
-// No lock server has a connection to the node, as if it were cut off.
+TEST_F(AbsentNodeTest, UnlinkedFileSurvivesAPauseAcrossARestartOfTheLockServer) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
+  write_file(get_mount(0) / "file", "data");
+  const Path marker = get_directory() / "open";
+  Subprocess reader(
+      {"sh", "-c", R"(exec 9<"$1"; : >"$0"; read line; cat <&9)", marker, get_mount(1) / "file"});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
+  std::filesystem::remove(get_mount(0) / "file");
+  pause_process("node-1");
+  kill_processes({"lock-0"});
+  start_daemon("lock-0", {"lock-server", "--id", "0"});
+  const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
+  EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);
+  signal_process("node-1", SIGCONT);
+  EXPECT_EQ(reader.wait_for_exit().output, "data");
+}
+
+// No server has a connection to the node, as if it were cut off.
 TEST_F(AbsentNodeTest, UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothing) {
   start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
   write_file(get_mount(0) / "file", std::string(4 * kMebibyte, 'o'));
@@ -39,7 +56,8 @@ TEST_F(AbsentNodeTest, UnlinkedFileWhoseSpaceWasNeededGivesEstaleAndChangesNothi
   ASSERT_TRUE(wait_until([&] { return is_open->load(); }));
   std::filesystem::remove(get_mount(0) / "file");
   pause_process("node-1");
-  kill_processes({"lock-0"});
+  kill_processes({"block", "lock-0"});
+  start_daemon("block", {"block-server", get_image_path()});
   start_daemon("lock-0", {"lock-server", "--id", "0"});
   const FileDescriptor filler = open_file(get_mount(0) / "filler", O_WRONLY | O_CREAT);
   const std::string block(256 * kKibibyte, 'n');

@@ -89,9 +89,9 @@ TEST_F(UnlinkedFileTest, SurvivesAShortageBeforeItsNodeRejoins) {
 class ReusedInodeNumberTest : public ClusterTest {
  protected:
   void TearDown() override {
-    if (replacement_server_) {
-      replacement_server_.reset();
-      restart_processes();  // A clean shutdown needs the cluster's own lock server.
+    if (!replacement_servers_.empty()) {
+      replacement_servers_.clear();
+      restart_processes();  // A clean shutdown needs the cluster's own servers.
     }
     ClusterTest::TearDown();
   }
@@ -101,7 +101,8 @@ class ReusedInodeNumberTest : public ClusterTest {
   FileDescriptor remove_successor(std::optional<int> open_flags = std::nullopt) {
     start_cluster({.node_count = 2, .lock_server_count = 1, .volume_size = "32M"});
     const Path start_marker = get_directory() / "start";
-    spawn_replacement_server(start_marker);
+    spawn_replacement_server(start_marker, "block", {"block-server", get_image_path()});
+    spawn_replacement_server(start_marker, "lock-0", {"lock-server", "--id", "0"});
     FileDescriptor filler = open_file(get_mount(1) / "filler", O_WRONLY | O_CREAT);
     write_file(get_mount(1) / "first", "");
     const ino_t inode_number = get_status(get_mount(0) / "first").st_ino;
@@ -110,8 +111,8 @@ class ReusedInodeNumberTest : public ClusterTest {
     }
     pause_process("node-0");
     EXPECT_TRUE(wait_until_node_is_absent(0));
-    // The replacement has no connection to node 0, which therefore counts as cut off.
-    kill_processes({"lock-0"});
+    // The replacements have no connection to node 0, which therefore counts as cut off.
+    kill_processes({"block", "lock-0"});
     write_file(start_marker, "");
     std::filesystem::remove(get_mount(1) / "first");
     EXPECT_EQ(posix_fallocate(filler.get(), 0, kGibibyte), ENOSPC);  // This frees the inode.
@@ -135,24 +136,25 @@ class ReusedInodeNumberTest : public ClusterTest {
   FileDescriptor stale_file;
 
  private:
-  // Spawns a process that becomes lock server 0 once `start_marker` exists. Spawning it during the
-  // pause would block in closing its inherited copy of `stale_file`.
-  void spawn_replacement_server(const Path& start_marker) {
+  // Spawns a process that becomes the server `name` once `start_marker` exists. Spawning it during
+  // the pause would block in closing its inherited copy of `stale_file`.
+  void spawn_replacement_server(const Path& start_marker, const std::string& name,
+                                CommandLine arguments) {
     constexpr const char* kScript = R"(
 exec >>"$1" 2>&1
 shift
 until [ -e "$0" ]; do sleep 0.05; done
 exec "$@"
 )";
-    const Path log_path = get_directory() / "log" / "lock-0.log";
-    CommandLine command = make_tandemfs_command(
-        {"lock-server", "--id", "0", "--config", get_config_path(), "--metrics-address", "off"});
+    const Path log_path = get_directory() / "log" / (name + ".log");
+    arguments.insert(arguments.end(), {"--config", get_config_path(), "--metrics-address", "off"});
+    CommandLine command = make_tandemfs_command(arguments);
     command.insert(command.begin(),
                    {"setpriv", "--pdeathsig", "KILL", "sh", "-c", kScript, start_marker, log_path});
-    replacement_server_.emplace(command);
+    replacement_servers_.emplace_back(command);
   }
 
-  std::optional<Subprocess> replacement_server_;
+  std::list<Subprocess> replacement_servers_;
 };
 
 TEST_F(ReusedInodeNumberTest, StaleDescriptorDoesNotKeepTheSuccessor) {

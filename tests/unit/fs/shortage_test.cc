@@ -1,6 +1,5 @@
 // ENOSPC follows the freeing of every closed orphan, and never costs a rejoining node a file.
 
-#include "known_bugs/known_bug.h"
 #include "recovery_fixture.h"
 
 namespace tandemfs {
@@ -174,12 +173,32 @@ TEST_F(ShortageTest, KeepsTheOpenFileOfANodeThatIsPausedAcrossARestartOfAllLockS
   cluster.kill_process({Role::kLockServer, 1});
   cluster.start_all_processes();
   simulator.run_for(60s);
-  EXPECT_THAT(get_error(write(0, file, 0, "data")), testing::AnyOf(0, ENOSPC));
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+  simulator.run_for(2h);
+  EXPECT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
   get_process(1).resume();
-  const int error = get_error(run(1, get_node(1).read(orphan, 0, 7)));
-  ASSERT_THAT(error, testing::AnyOf(0, ESTALE));
-  EXPECT_KNOWN_BUG(707, error == 0);
+  EXPECT_TRUE(run(1, get_node(1).read(orphan, 0, 7)));
 }
+
+// The parameter is how the paused node ends.
+class RestartedServersShortageTest : public ShortageTest,
+                                     public testing::WithParamInterface<KillMode> {};
+
+TEST_P(RestartedServersShortageTest, FreesTheOpenFileOnceThePausedNodeHasEnded) {
+  expect_faults();
+  get_process(1).pause();
+  cluster.kill_process({Role::kLockServer, 0});
+  cluster.kill_process({Role::kLockServer, 1});
+  cluster.start_all_processes();
+  simulator.run_for(60s);
+  ASSERT_EQ(get_error(write(0, file, 0, "data")), ENOSPC);
+  cluster.kill_process({Role::kNode, 1}, GetParam());
+  simulator.run_for(3s);
+  EXPECT_TRUE(write(0, file, 0, "data"));
+}
+
+INSTANTIATE_TEST_SUITE_P(KillModes, RestartedServersShortageTest,
+                         testing::Values(KillMode::kProcess, KillMode::kHost));
 
 class ThreeServerShortageTest : public ShortageTest {
  protected:
