@@ -4,4 +4,9 @@
 
 Cause, fix and tests are those of [bug 619](619-reload-fails-large-writes.md).
 
-**What remains.** After five crashes in 30 s, calls without an effect still fail with EAGAIN. One of them may be the cause of the crashes, and repeating it would keep the mount from ever serving.
+**EAGAIN after five crashes in 30 s.** Every call in progress without an effect failed then, even one that had just arrived or that no successor had lived to repeat. Each request now counts its repetitions, and fails
+only if five processes have run it. `RestartTest.CallInProgressSurvivesRepeatedCrashesBeforeTheJoin` replaces a test that required the EAGAIN. It and `OnlyACallThatRanInEachCrashedProcessGivesEagain` fail without the fix.
+The cost is that each retry of a call that does crash the node causes five crashes, where it caused one within those 30 s.
+
+**Limit.** A call that has run in each of five crashed processes still fails. The supervisor sees the same whether it is their cause or only waited meanwhile, and repeating the cause would keep the mount from ever serving.
+Running such calls one at a time would spare some of them. It was not built, because one can wait for another, as an `open` does for a rename.

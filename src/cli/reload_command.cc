@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <fstream>
 
@@ -26,6 +28,13 @@ bool is_mount_command(pid_t process_id) {
 }
 
 Result<ReloadReply> request_reload(pid_t supervisor_id, ReloadRequest request) {
+  // Requests take turns, because the kernel merges pending instances of kReloadSignal. Only the
+  // supervisor's user can open this directory, which outlasts its execve.
+  const std::string lock_path = fmt::format("/proc/{}/fd", supervisor_id);
+  const FileDescriptor lock(open(lock_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || flock(lock.get(), LOCK_EX) != 0) {
+    return make_system_error(errno, "cannot lock " + lock_path);
+  }
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, get_reload_reply_signal());

@@ -156,8 +156,10 @@ bool Election::has_lost_durable_record(const Observation& observation) {
   if (!record || record->view.boot_id == context_.array.get_boot_id()) {
     return false;
   }
-  return context_.peers.report_lost_record(
-      [&](RecordVersion version) { return version > record->get_version(); });
+  // A version of the current boot can be later than a record that was read a moment before.
+  return context_.peers.report_lost_record([&](RecordVersion version) {
+    return version.boot_id != context_.array.get_boot_id() && version > record->get_version();
+  });
 }
 
 bool Election::check_marks(const Observation& observation) {

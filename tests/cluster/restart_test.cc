@@ -492,8 +492,8 @@ TEST_F(RestartTest, CallsWaitDuringRepeatedCrashesBeforeTheJoin) {
   EXPECT_EQ(wait_for_result(call, 60s), 0);
 }
 
-// The call may be the cause of the crashes. Postfix bounces a message after most other errors.
-TEST_F(RestartTest, CallInProgressGivesEagainAfterRepeatedCrashes) {
+// Only the first of the processes has run the call, so it cannot be the cause of the crashes.
+TEST_F(RestartTest, CallInProgressSurvivesRepeatedCrashesBeforeTheJoin) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
   pause_process("block");
   const uint64_t request_count = query_counter("node-0", "fuse.requests");
@@ -503,8 +503,46 @@ TEST_F(RestartTest, CallInProgressGivesEagainAfterRepeatedCrashes) {
     crash_node_process("node-0", SIGALRM);
   }
   signal_process("block", SIGCONT);
-  EXPECT_EQ(wait_for_result(call, 60s), EAGAIN);
-  EXPECT_THAT(list_names(get_mount(0)), testing::IsEmpty());
+  EXPECT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_THAT(list_names(get_mount(0)), testing::ElementsAre("file"));
+}
+
+// The call may be the cause of the crashes. Postfix bounces a message after most other errors.
+TEST_F(RestartTest, OnlyACallThatRanInEachCrashedProcessGivesEagain) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .lease = "60s"});
+  // The recovery of a node without a file lock waits until the lock server is half a lease old.
+  const auto holder =
+      start_script(R"(exec 8>lock 9>../1/lock; flock -s 8; flock -s 9; : >"$0"; cat)");
+  // Node 1 keeps the locks of both files until it has a successor, so the calls of node 0 wait.
+  write_file(get_mount(1) / "early", "data");
+  write_file(get_mount(1) / "late", "data");
+  pause_process("supervisor-1");
+  ASSERT_EQ(kill(get_process_id("node-1"), SIGKILL), 0);
+  const auto start_chmod = [this](const Path& path) {
+    const uint64_t request_count = query_counter("node-0", "fuse.requests");
+    BackgroundCall call = start_call([path] { return get_errno(chmod(path.c_str(), 0400)); });
+    EXPECT_TRUE(
+        wait_until([&] { return query_counter("node-0", "fuse.requests") > request_count; }));
+    return call;
+  };
+  const BackgroundCall early_call = start_chmod(get_mount(0) / "early");
+  // The supervisor counts a crash only once the next process has answered the dead one's threads.
+  int crash_count = 0;
+  for (; crash_count < 10 && wait_for_result(early_call, 0s) == kStillBlocked; ++crash_count) {
+    crash_node_process("node-0", SIGALRM);
+    EXPECT_TRUE(wait_until([&] {
+      return wait_for_result(early_call, 0s) != kStillBlocked ||
+             query_counter("node-0", "fuse.requests") > 0;
+    }));
+  }
+  EXPECT_GE(crash_count, 5);
+  const BackgroundCall late_call = start_chmod(get_mount(0) / "late");
+  crash_node_process("node-0", SIGALRM);
+  signal_process("supervisor-1", SIGCONT);
+  EXPECT_EQ(wait_for_result(early_call, 60s), EAGAIN);
+  EXPECT_EQ(wait_for_result(late_call, 60s), 0);
+  EXPECT_NE(std::filesystem::status(get_mount(1) / "early").permissions(),
+            std::filesystem::perms::owner_read);
 }
 
 TEST_F(RestartTest, MappingIsNotStaleIfTheNotifierDiesDuringAPause) {
@@ -520,6 +558,27 @@ TEST_F(RestartTest, MappingIsNotStaleIfTheNotifierDiesDuringAPause) {
   load.wait_for(kHangTimeout);
   kill_processes({"node-1"});
   EXPECT_NE(load.get(), "old");
+}
+
+TEST_F(RestartTest, FailedThreadStartOfTheNotifierIsRetried) {
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  write_file(get_mount(0) / "file", "data");
+  const FileDescriptor file = open_file(get_mount(1) / "file", O_RDONLY);
+  const pid_t node_id = get_process_id("node-1");
+  const pid_t notifier_id = get_first_child_id(node_id);
+  // Its main thread, and those for the daemon's exit, the commands and the expired pages.
+  ASSERT_TRUE(wait_until(
+      [&] { return list_names(fmt::format("/proc/{}/task", notifier_id)).size() >= 4; }));
+  rlimit limit{1, RLIM_INFINITY};
+  ASSERT_EQ(prlimit(notifier_id, RLIMIT_AS, &limit, nullptr), 0);
+  const BackgroundCall writer = start_call(
+      [this] { return try_write(open_file(get_mount(0) / "file", O_WRONLY | O_APPEND), "more"); });
+  ASSERT_TRUE(wait_for_log("node-1", "cache is delayed: cannot start a thread"));
+  limit.rlim_cur = RLIM_INFINITY;
+  ASSERT_EQ(prlimit(notifier_id, RLIMIT_AS, &limit, nullptr), 0);
+  ASSERT_EQ(wait_for_result(writer, 60s), 0);
+  EXPECT_EQ(read_contents(file), "datamore");
+  EXPECT_EQ(get_process_id("node-1"), node_id);
 }
 
 }  // namespace

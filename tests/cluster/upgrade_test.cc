@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <list>
 #include <regex>
 #include <thread>
 
@@ -97,6 +98,18 @@ TEST_F(UpgradeTest, ReloadKeepsOpenFilesAndFailsNoCall) {
   EXPECT_EQ(status["nodes"][0]["version"], own_version);
   EXPECT_EQ(status["lock_servers"][0]["version"], own_version);
   EXPECT_EQ(status["block_server_version"], own_version);
+}
+
+TEST_F(UpgradeTest, SimultaneousReloadsAllSucceed) {
+  std::list<Subprocess> reloads;
+  for (int index = 0; index < 4; ++index) {
+    reloads.emplace_back(make_reload_command());
+  }
+  for (Subprocess& reload : reloads) {
+    const ProcessResult result = reload.wait_for_exit(60s);
+    EXPECT_EQ(result.exit_code, 0) << result.error_output;
+  }
+  expect_mount_to_work(own_version);
 }
 
 TEST_F(UpgradeTest, ReloadAppliesNewSettingsAndLosesNoBufferedWrite) {

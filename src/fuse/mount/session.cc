@@ -157,7 +157,8 @@ Task<Status> FuseSession::serve_requests() {
     const ReceivedRequest received{*message, record};
     // The GETATTR that ends an `open` must not fail once the file exists.
     const NodeId node = record->header.nodeid;
-    if (link_.is_crash_loop && !may_change_file_lock(record->header) &&
+    if (++record->repetition_count >= kMaxCrashCount && link_.is_crash_loop &&
+        !may_change_file_lock(record->header) &&
         (!connection_.is_end_of_open(record->header) ||
          adapter_->pending_creates.contains_node(node))) {
       // It has had no effect, or gets a short count. Postfix retries after EAGAIN.

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/check.h"
 #include "fuse/process/thread_group.h"
 #include "fuse/protocol/notifications.h"
 
@@ -32,7 +33,8 @@ void ExpiredPageDropper::supervise_workers(const std::stop_token& stop) {
   for (uint64_t id = 1; node_added_.wait(lock, stop, [&] { return !queue_.empty(); }); ++id) {
     active_worker_id_ = id;
     ++worker_count_;
-    workers.start_thread(&ExpiredPageDropper::run_worker, this, id);
+    // Expired pages must not wait. The notifier's exit frees its threads for the watchdog.
+    CHECK(workers.start_thread(&ExpiredPageDropper::run_worker, this, id));
     while (active_worker_id_ != 0) {
       const uint64_t previous_started_count = started_count_;
       lock.unlock();

@@ -2,10 +2,12 @@
 
 #include <linux/fuse.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 
 #include <array>
+#include <deque>
 #include <map>
 #include <ranges>
 #include <set>
@@ -20,6 +22,7 @@ namespace tandemfs {
 namespace {
 
 constexpr uint64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr int kRetryIntervalMs = 250;
 
 // Only a store raises the kernel's size. It does so before it copies the data, which is made to
 // fail with EFAULT: the byte could otherwise overwrite one that a mapping has just changed.
@@ -90,9 +93,17 @@ void serve_page_commands(int socket, int device) {
   ExpiryTimer timer;
   ExpiredPageDropper dropper(device);
   ThreadGroup threads;
+  std::deque<PageCommand> unstarted_commands;
   while (true) {
+    while (!unstarted_commands.empty() &&
+           threads.start_thread(run_command, socket, device, unstarted_commands.front())) {
+      unstarted_commands.pop_front();
+    }
     std::array events = {pollfd{socket, POLLIN}, pollfd{timer.get_descriptor(), POLLIN}};
-    poll(events.data(), events.size(), -1);
+    if (poll(events.data(), events.size(), unstarted_commands.empty() ? -1 : kRetryIntervalMs) ==
+        0) {
+      spdlog::warn("a change of the kernel's cache is delayed: cannot start a thread");
+    }
     if (events[1].revents != 0) {
       dropper.add_node(timer.take_expired_node());
     } else if (events[0].revents != 0) {
@@ -103,7 +114,7 @@ void serve_page_commands(int socket, int device) {
       if (command.kind == PageCommand::Kind::kSetExpiry) {
         timer.set_expiry(command.node, command.length);
       } else {
-        threads.start_thread(run_command, socket, device, command);
+        unstarted_commands.push_back(command);
       }
     }
   }

@@ -79,6 +79,7 @@ struct RequestRecord {
   MessageStore::Copy message_copy;  // Of the whole message, if the body is longer than that.
   // Set in a further record for one of a request's concurrent changes. That has no body.
   std::optional<uint32_t> part_index;
+  uint32_t repetition_count = 0;  // The later processes that have run the request again.
   // These two exclude `change` while its journal_id is not 0.
   Outcome outcome = Outcome::kNoEffect;
   uint64_t written_byte_count = 0;

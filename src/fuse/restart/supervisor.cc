@@ -26,9 +26,7 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kRestartDelay = std::chrono::milliseconds(100);
 // Follows kMaxCrashCount processes in a row that have not begun to serve.
 constexpr auto kFailedStartDelay = std::chrono::seconds(1);
-// A node that crashes this often may be crashed by the requests that it inherits.
-constexpr size_t kMaxCrashCount = 5;
-constexpr auto kCrashPeriod = std::chrono::seconds(30);
+constexpr auto kCrashPeriod = std::chrono::seconds(30);  // For kMaxCrashCount.
 constexpr int kSignalExitCodeBase = 128;
 
 Status write_pid_file(const std::filesystem::path& path, pid_t process_id) {

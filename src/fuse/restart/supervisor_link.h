@@ -13,6 +13,9 @@
 
 namespace tandemfs {
 
+// A node that crashes this often may be crashed by the requests that it inherits.
+inline constexpr size_t kMaxCrashCount = 5;
+
 // The supervisor asks the node process to exit for a reload.
 enum class ExitRequest : uint8_t { kNone, kWithoutFileLocks, kForced, kAccepted };
 
@@ -83,7 +86,8 @@ class SupervisorLink final : public RestartRecorder {
   FileDescriptor message_socket;
   // Reports a hangup once no further process will serve the connections.
   const FileDescriptor& supervision_socket;
-  // If true, the inherited requests fail instead of running again, since one may cause the crashes.
+  // If true, a request that has run in each of the crashed processes fails instead of running
+  // again, since it may be the cause.
   bool is_crash_loop = false;
 
  private:

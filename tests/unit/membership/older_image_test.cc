@@ -110,5 +110,32 @@ TEST_F(RestoredViewRecordTest, LateConnectionEndsTheAdmissionsToTheOlderImage) {
   EXPECT_TRUE(cluster.run_until_stable(10s));
 }
 
+// For some delays, server 0 begins the new boot while a reply with the earlier record is on its way
+// to server 1.
+TEST(DelayedViewRecordTest, NodeOfTheCurrentBootDoesNotRefuseTheImage) {
+  const std::string array_host = TestCluster::kArrayHost;
+  for (Duration delay{}; delay < 3s; delay += 50ms) {
+    TestCluster cluster(3);
+    ASSERT_TRUE(cluster.start_all(1));
+    cluster.get_array().kill();
+    cluster.network.partition(TestCluster::get_server_host(0), array_host);
+    cluster.network.partition(TestCluster::get_server_host(2), array_host);
+    cluster.network.set_link_delay(TestCluster::get_server_host(1), array_host, 300ms);
+    cluster.run_for(5s);
+    cluster.start_array();
+    cluster.run_for(delay);
+    cluster.network.partition_one_way(array_host, TestCluster::get_server_host(1));
+    cluster.network.heal(TestCluster::get_server_host(0), array_host);
+    cluster.network.heal(TestCluster::get_server_host(2), array_host);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(0).has_lease(); }, 20s));
+    cluster.network.heal_all();
+    cluster.run_for(500ms);
+    // This hides the admission, which would end a refusal.
+    cluster.get_node(0).process->pause();
+    ASSERT_FALSE(cluster.run_until(
+        [&] { return cluster.get_server(1).membership->find_refusing_node().has_value(); }, 4s));
+  }
+}
+
 }  // namespace
 }  // namespace tandemfs
