@@ -29,11 +29,24 @@ server, 42 of 90 held the lock file, and no UID changed.
 
 ## The three missing messages
 
-Not explained. Two more runs of the tester's script lacked no message. Nor did about 1,000 sessions on ext4, which were
-stopped at each call of `APPEND`, `STORE` and `CHECK`, and then continued, stopped again or killed. That script appends
-exactly three messages on the second server, and those are the ones that Dovecot numbers again. It drops them from its index
-and adds them in a later pass (`maildir_handle_uid_insertion`), without removing a file, so a listing between the two
-would lack them. That is a guess from the source.
+Dovecot can omit exactly those three from one listing and keep their files. The tester's script appends three messages on the
+second server during the outage, and they are the ones that a stale UID list lacks. `SELECT` rescans only if a directory has
+changed (`maildir_sync_get_changes`), so it can take the index as it is. `FETCH` then misses their UIDs in the list and forces a
+rescan (`maildir_storage_sync_force`), which expunges the old UIDs from the index and assigns new ones. That `FETCH` still iterates
+over the old UIDs, so it returns neither.
+
+This was run with Dovecot 2.3.19 on ext4, with three old and three new messages, and the list changed by hand:
+
+| The UID list | First listing | Second listing | Files |
+| --- | --- | --- | --- |
+| Is replaced by its copy from before the three, after a session has seen the directories unchanged | Lacks those three | Has all six; the three have new UIDs | 6 |
+| The same, while the directories still count as changed | Has all six | The same | 6 |
+| Is deleted, as after "UIDs not ordered" | Lacks three or all six | Has all six, or still none | 6 |
+
+A stalled holder can cause the first row, because `maildir_uidlist_update` rewrites the list under the lock file alone. Which call
+the tester's session had stalled in is unknown: two more runs of that script, and about 1,200 sessions on ext4 that were stopped at
+each call of `APPEND`, `STORE` and `CHECK`, lacked no message. The source unlinks a message only for an expunge, for a duplicate
+hard link, and in the rollback of a save that it has not confirmed, so a rescan loses none.
 
 ## Attempts
 
