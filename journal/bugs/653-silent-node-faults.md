@@ -24,3 +24,14 @@ block server. `TandemfsDamagedMetadata` fires on the new counter `fs_corrupt_pag
 ## Test
 
 `FaultReportTest`, and `tests/monitoring/alerts_test.yml` for the rules. The tester's script showed both alerts in Prometheus.
+
+## Three more alerts
+
+| Fault | Alert | Checked with |
+| --- | --- | --- |
+| A daemon is dead, paused or unreachable | `TandemfsDaemonDown`. The job's name is the operator's choice, so the rule selects the targets that have exported a counter of tandemfs in the past hour, and then its own series | Prometheus in `tests/monitoring/run`: a paused node, a killed node and a killed lock server |
+| The filesystem under the image is full | `TandemfsImageFilesystemFull`, on a new gauge of the block server that makes the test of `status` | The same, on a tmpfs that is filled and emptied |
+| The timer's snapshot has failed | `TandemfsSnapshotFailed`, on the node exporter's state of the unit | By hand: Debian 12's systemd, node exporter and Prometheus in a virtual machine, with a failing and then a succeeding unit. CI checks only the rule |
+
+A marker file that `snapshot create` writes and the block server exports was rejected. It would miss a command that cannot start or read its settings.
+A daemon that Prometheus has never reached raises no alert.

@@ -15,14 +15,37 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The block server has made no write durable for 2 minutes.
+      # It applies to each target that has exported a counter of tandemfs, whatever its job's name.
+      # The alert's own series keeps it firing after that hour.
+      - alert: TandemfsDaemonDown
+        expr: >-
+          up == 0 and on (job, instance) (last_over_time(tandemfs_fs_rejoins_total[1h]) or
+            on (job, instance) last_over_time(ALERTS{alertname="TandemfsDaemonDown"}[1h]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: This daemon has ended, hangs or is unreachable. Remove its target if it is retired.
+      - alert: TandemfsImageFilesystemFull
+        expr: tandemfs_block_storage_is_filesystem_full > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The filesystem under the image is full, so calls get ENOSPC or wait.
+      # It needs the node exporter's systemd collector, and lasts until the unit's next run.
+      - alert: TandemfsSnapshotFailed
+        expr: node_systemd_unit_state{name="tandemfs-snapshot.service", state="failed"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The timer's snapshot has failed. journalctl --unit tandemfs-snapshot says why.
       - alert: TandemfsRecoveryStalled
         expr: max(tandemfs_membership_recovering_nodes) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: A failed node still holds its locks. Run tandemfs status.
+      # Most scrapes fail while a supervisor replaces one refused process after another.
       - alert: TandemfsNodeStalled
-        expr: tandemfs_node_is_admitted == 0
+        expr: last_over_time(tandemfs_node_is_admitted[1h]) == 0 and on (job, instance) up
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -7,6 +7,7 @@
 #include <condition_variable>
 
 #include "base/file_descriptor.h"
+#include "base/gauge.h"
 #include "block/storage/boot_id_file.h"
 #include "block/storage/log_file.h"
 #include "block/storage/loop_device.h"
@@ -27,6 +28,8 @@ constexpr size_t kStreamWorkerCount = 4;
 
 constexpr std::chrono::milliseconds kOwnershipCheckInterval(100);
 constexpr std::chrono::milliseconds kProgressReportInterval(100);
+
+Gauge full_filesystem_gauge("block.storage.is_filesystem_full");
 
 // One event loop with the connections that were assigned to it.
 class ServerThread {
@@ -141,10 +144,9 @@ class ThreadedImageServer final : public ImageServer {
                                       {.flush_latency = options.flush_latency,
                                        .on_first_node_fence = [this] { record_first_use(); },
                                        .write_hold = write_hold_.get()}));
-    if (!boot_id_path_.empty()) {
-      progress_thread_ = std::jthread(std::bind_front(&ThreadedImageServer::record_progress, this),
-                                      options.progress_interval);
-    }
+    update_space_gauge();
+    progress_thread_ = std::jthread(std::bind_front(&ThreadedImageServer::record_progress, this),
+                                    options.progress_interval);
     boost::system::error_code error;
     if (acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
       return make_system_error(error.value(), "cannot listen on " + endpoint_.to_string());
@@ -307,12 +309,22 @@ class ThreadedImageServer final : public ImageServer {
     }
   }
 
+  // `tandemfs status` makes the same test.
+  void update_space_gauge() {
+    const Status status = image_->allocate_range(0, 0);
+    full_filesystem_gauge.set(!status && status.error().code == ENOSPC ? 1 : 0);
+  }
+
   void record_progress(const std::stop_token& stop_token, Duration interval) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stop_requested;
     while (!stop_requested.wait_for(lock, stop_token, interval,
                                     [&] { return stop_token.stop_requested(); })) {
+      update_space_gauge();
+      if (boot_id_path_.empty()) {
+        continue;
+      }
       const uint64_t boot_id = server_->get_boot_id() + ++progress_count_;
       report_progress_status(ownership_->save_run_progress(boot_id).and_then(
           [&] { return record_boot_id_if_used(boot_id); }));

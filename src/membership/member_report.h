@@ -23,7 +23,8 @@ struct MemberReport {
   // Until the node is fenced without a further heartbeat. Negative unless the server is the
   // coordinator.
   int64_t remaining_lease_ns = -1;
-  uint64_t is_rejoining = 0;
+  uint32_t is_rejoining = 0;
+  uint32_t is_refused = 0;  // Of a rejoining process, which may have exited since.
   KnownGeometry geometry;
   ClockReport clock;
   FixedText<64> address;

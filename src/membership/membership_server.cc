@@ -25,6 +25,9 @@ static_assert(Fitness{.heard_node_count = kMaxPeerCount}.heard_node_count == kMa
 constexpr size_t kMaxSendBufferBytes = 64 * kKibibyte;
 
 Counter slow_handover_counter("membership.slow_server_handovers");
+// Outlasts the interval at which a supervisor replaces a refused process.
+constexpr Duration kRejoinRefusalRetention = std::chrono::seconds(5);
+
 Gauge coordinator_gauge("membership.is_coordinator");
 Gauge availability_gauge("membership.is_cluster_available");
 Gauge standby_gauge("membership.is_standby_missing");
@@ -134,6 +137,12 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
            .address = FixedText<64>(peer.stream->get_peer_name()),
            .program_version = peer.heartbeat.program_version});
     }
+    for (const auto& [node_id, refusal] : rejoin_refusals_) {
+      if (get_time() < refusal.time + kRejoinRefusalRetention + timing_.lease) {
+        reports.push_back(
+            {.node_id = node_id, .is_rejoining = 1, .is_refused = 1, .address = refusal.address});
+      }
+    }
     return reports;
   }
 
@@ -154,6 +163,26 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   }
 
  private:
+  struct RejoinRefusal {
+    Instant time;
+    uint64_t instance = 0;  // A successor inherits it.
+    FixedText<64> address;
+  };
+
+  // The calls of a mounted node wait while its processes are refused for these two reasons.
+  void update_rejoin_refusals(const Peer& peer, HeartbeatOutcome outcome) {
+    const Heartbeat& heartbeat = peer.heartbeat;
+    if (outcome == HeartbeatOutcome::kLeaseGranted) {
+      std::erase_if(rejoin_refusals_,
+                    [&](const auto& entry) { return entry.second.instance == heartbeat.instance; });
+    } else if (heartbeat.is_rejoining != 0 && heartbeat.id < kMaxNodeCount &&
+               (outcome == HeartbeatOutcome::kDuplicateId ||
+                outcome == HeartbeatOutcome::kSettingsMismatch)) {
+      rejoin_refusals_[heartbeat.id] = {get_time(), heartbeat.instance,
+                                        FixedText<64>(peer.stream->get_peer_name())};
+    }
+  }
+
   Task<> leave_view(Instant deadline) {
     while (get_time() < deadline) {
       const bool is_replaceable = coordinator_ == nullptr || coordinator_->resign();
@@ -269,8 +298,10 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
         if (peer.is_lock_server() && !was_lock_server) {
           peers_.send_final_heartbeats(peer);
         }
-        peers_.send_reply(peer,
-                          coordinator_ ? coordinator_->handle_heartbeat(peer) : HeartbeatReply{});
+        const HeartbeatReply reply =
+            coordinator_ ? coordinator_->handle_heartbeat(peer) : HeartbeatReply{};
+        update_rejoin_refusals(peer, reply.outcome);
+        peers_.send_reply(peer, reply);
       } else if (const auto hello =
                      decode_membership_message<ExitConnectionHello>(*frame, kExitConnection);
                  hello && hello->node_id < kMaxNodeCount) {
@@ -467,6 +498,7 @@ class MembershipServerImpl final : public MembershipServer, ServerLink::Owner {
   ArrayProber array_prober_;
   std::function<uint64_t()> count_messages_ = [] { return uint64_t{0}; };
   SlownessMonitor slowness_monitor_{peers_, timing_, server_id_};
+  std::map<uint32_t, RejoinRefusal> rejoin_refusals_;  // By node id.
   Coordinator* coordinator_ = nullptr;
   Instant record_write_time_ = start_time_;  // Of the terms that have ended.
   Instant term_end_time_ = start_time_;

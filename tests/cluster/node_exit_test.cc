@@ -35,6 +35,13 @@ class NodeExitTest : public FaultFixture {
     return call;
   }
 
+  bool does_status_report_refusal() {
+    const ProcessResult result =
+        run_command(make_tandemfs_command({"status", "--config", get_config_path()}));
+    return result.exit_code == 1 &&
+           result.error_output.find("is mounted and is refused") != std::string::npos;
+  }
+
   BackgroundCall restart_lock_server_with_another_lease() {
     kill_processes({"lock-0"});
     start_daemon("lock-0", {"lock-server", "--id", "0", "--lease", "3s"});
@@ -75,15 +82,18 @@ TEST_F(NodeExitTest, CallsWaitWhileAnotherProcessHasItsId) {
   ASSERT_TRUE(wait_for_mount(2));
   signal_process("node-1", SIGCONT);
   const BackgroundCall call = expect_waiting_call("it cannot rejoin: node id 1 is in use");
+  EXPECT_TRUE(wait_until([&] { return does_status_report_refusal(); }));
   write_file(get_mount(2) / "file", "new");
   terminate_process("node-2");
   ASSERT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_TRUE(wait_until([&] { return !does_status_report_refusal(); }));
   EXPECT_EQ(read_file(get_mount(1) / "file"), "new");
 }
 
 TEST_F(NodeExitTest, CallsWaitWhileTheLockServerHasAnotherLease) {
   start_cluster_with_child_node();
   const BackgroundCall call = restart_lock_server_with_another_lease();
+  EXPECT_TRUE(wait_until([&] { return does_status_report_refusal(); }));
   kill_processes({"lock-0"});
   start_daemon("lock-0", {"lock-server", "--id", "0"});
   ASSERT_EQ(wait_for_result(call, 60s), 0);

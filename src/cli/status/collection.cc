@@ -154,7 +154,7 @@ Json describe_recovery(const RecoveryEntry& entry) {
 bool is_node_rejoining(const std::vector<Reply>& replies, uint32_t node_id) {
   return std::ranges::any_of(replies, [=](const Reply& reply) {
     return reply && std::ranges::any_of(reply->members, [=](const MemberReport& member) {
-             return member.node_id == node_id && member.is_rejoining != 0;
+             return member.node_id == node_id && member.is_rejoining != 0 && member.is_refused == 0;
            });
   });
 }
@@ -177,6 +177,14 @@ Json list_problems(const ClusterConfig& config, const std::vector<Reply>& replie
     }
     if (replies[id] && replies[id]->refusing_node) {
       problems.push_back(describe_lost_writes(*replies[id]->refusing_node));
+    }
+    for (const MemberReport& member :
+         replies[id] ? replies[id]->members : std::vector<MemberReport>()) {
+      if (member.is_refused != 0) {
+        problems.push_back(
+            fmt::format("node {} at {} is mounted and is refused; its log has the cause",
+                        member.node_id, member.address.to_string()));
+      }
     }
     if (replies[id] && replies[id]->mark_problem) {
       const Json message = replies[id]->mark_problem->message;
