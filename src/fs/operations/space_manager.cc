@@ -42,6 +42,11 @@ auto wait_for_change(SlotAllocator& slot_allocator, auto condition,
       deadline);
 }
 
+// Whether a request fails does not depend on its unit count: it takes any unit that is left.
+std::string make_shortage_key(const ClaimRequest& request) {
+  return {static_cast<char>(request.kind), static_cast<char>(request.may_use_reserve)};
+}
+
 // The lock of the inode that the slot allocator will supply after `index` others.
 ResourceId get_upcoming_inode(const SlotAllocator& slot_allocator, uint64_t index) {
   auto run = slot_allocator.get_available_runs(ChunkKind::kInodes).begin();
@@ -153,19 +158,37 @@ Task<bool> SpaceManager::release_space_of_all_slot_allocators() {
 
 Task<bool> SpaceManager::serve_exclusively(Instant request_time) {
   shortage_count.add();
-  const LockGuard guard = co_await session_.locks->acquire(kSpaceResource, LockMode::kExclusive);
+  IntrusiveList<ClaimRequest>& requests = slot_allocator_.claim_requests;
+  const auto has_earlier_request = [&] {
+    return !requests.empty() && requests.front().start_time <= request_time;
+  };
+  const std::string key = has_earlier_request() ? make_shortage_key(requests.front()) : "";
+  const LockGuard guard = co_await session_.locks->acquire_unless_overwritten(kSpaceResource, key);
+  if (!guard) {
+    // While these requests waited, another node made all return their space and found none.
+    monitor_.expire_estimate();
+    while (has_earlier_request() && make_shortage_key(requests.front()) == key &&
+           slot_allocator_.get_available_unit_count(requests.front().kind) == 0) {
+      ClaimRequest& request = requests.front();
+      request.status = make_error(ENOSPC);
+      request.unlink();
+      request.completed.set();
+    }
+    co_return true;
+  }
   const bool is_all_space_released = co_await release_space_of_all_slot_allocators();
   monitor_.expire_estimate();
-  while (!slot_allocator_.claim_requests.empty() &&
-         slot_allocator_.claim_requests.front().start_time <= request_time) {
-    if (!co_await serve_first_request(is_all_space_released)) {
+  // A later request may fail only because this node has reserved the rest for an earlier one.
+  for (const LockGuard* first_guard = &guard; has_earlier_request(); first_guard = nullptr) {
+    if (!co_await serve_first_request(is_all_space_released, first_guard)) {
       co_return false;
     }
   }
   co_return true;
 }
 
-Task<bool> SpaceManager::serve_first_request(bool is_all_space_released) {
+Task<bool> SpaceManager::serve_first_request(bool is_all_space_released,
+                                             const LockGuard* space_guard) {
   const ChunkKind kind = slot_allocator_.claim_requests.front().kind;
   const uint64_t unit_count = slot_allocator_.claim_requests.front().unit_count;
   const bool may_use_reserve = slot_allocator_.claim_requests.front().may_use_reserve;
@@ -193,6 +216,9 @@ Task<bool> SpaceManager::serve_first_request(bool is_all_space_released) {
     request.status = tl::unexpected(is_filled.error());
   } else if (!*is_filled || request.claims->size() == ReservationPage::kCapacity) {
     request.status = make_error(ENOSPC);
+    if (!*is_filled && space_guard != nullptr) {
+      space_guard->record_overwrite(make_shortage_key(request));
+    }
   } else {
     co_await make_room_in_reservation(kind);
     co_return true;

@@ -52,8 +52,11 @@ class SpaceManager {
   // Refills until `unit_count` units are available or the reservation can take no more. Returns
   // false if the bitmaps ran out, or have only the reserve for root and that may not be used.
   Task<Result<bool>> fill_reservation(ChunkKind kind, uint64_t unit_count, bool may_use_reserve);
-  // Returns false if the bitmaps cannot meet the request, unless `is_all_space_released`.
-  Task<bool> serve_first_request(bool is_all_space_released);
+  // Returns false if the bitmaps cannot meet the request, unless `is_all_space_released`. With the
+  // exclusive `space_guard`, an ENOSPC also answers the nodes that are queued with an equal
+  // request.
+  Task<bool> serve_first_request(bool is_all_space_released,
+                                 const LockGuard* space_guard = nullptr);
   // Claims have filled the reservation page, or the share of `kind` in it.
   Task<> make_room_in_reservation(ChunkKind kind);
   // Refills or releases one kind. Returns when it needs attention next.

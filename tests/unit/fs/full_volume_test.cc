@@ -1,5 +1,7 @@
 // The cost of ENOSPC, in simulated time.
 
+#include <linux/falloc.h>
+
 #include "counters.h"
 #include "file_system_fixture.h"
 
@@ -51,6 +53,66 @@ TEST_F(RepeatedShortageTest, SpaceOfAnOrphanIsUsableRightAfterItsClose) {
     ASSERT_EQ(get_error(write(0, file, node * kBlockBytes, "data")), ENOSPC);
     drop_reference(node, orphans[node]);
     EXPECT_TRUE(write(0, file, node * kBlockBytes, "data"));
+  }
+}
+
+class ClusterWideShortageTest : public FileSystemTest {
+ protected:
+  static constexpr uint32_t kNodeCount = 32;
+
+  ClusterWideShortageTest()
+      : FileSystemTest({.node_count = kNodeCount,
+                        .disk_bytes = 64 * kMebibyte,
+                        .format = {.journal_bytes = 256 * kKibibyte},
+                        .flush_latency = 1ms}) {}
+
+  void SetUp() override {
+    FileSystemTest::SetUp();
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      files.push_back(create_file(node, root, std::to_string(node)));
+    }
+    filler = create_file(0, root, "filler");
+    ASSERT_EQ(get_error(run(0, get_node(0).allocate_range(caller, filler, 0, 0, kGibibyte))),
+              ENOSPC);
+  }
+
+  // Every node appends a block at once. Returns the errors.
+  std::vector<int> append_on_all_nodes() {
+    std::vector<int> errors;
+    const std::string block(kBlockBytes, 'x');
+    const auto append_block = [&](uint32_t node) -> Task<> {
+      errors.push_back(get_error(
+          co_await get_node(node).write(caller, files[node], std::nullopt, as_byte_span(block))));
+    };
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      cluster.spawn_client(node, append_block(node));
+    }
+    EXPECT_TRUE(simulator.run_until([&] { return errors.size() == kNodeCount; }, 1min));
+    return errors;
+  }
+
+  std::vector<InodeId> files;
+  InodeId filler;
+};
+
+TEST_F(ClusterWideShortageTest, NodesThatFailAtOnceShareTheSearchForSpace) {
+  Duration start_time = simulator.get_elapsed_time();
+  ASSERT_EQ(get_error(write(1, files[1], 0, "data")), ENOSPC);
+  const Duration single_duration = simulator.get_elapsed_time() - start_time;
+  start_time = simulator.get_elapsed_time();
+  EXPECT_THAT(append_on_all_nodes(), testing::Each(ENOSPC));
+  EXPECT_LT((simulator.get_elapsed_time() - start_time) / 1us, 8 * single_duration / 1us);
+}
+
+TEST_F(ClusterWideShortageTest, EveryFreedBlockGoesToOneOfTheNodesThatCompete) {
+  uint64_t offset = 0;
+  for (const uint64_t block_count : {1, 5, 20, 32}) {
+    ASSERT_THAT(append_on_all_nodes(), testing::Each(ENOSPC));
+    const uint64_t length = block_count * kBlockBytes;
+    ASSERT_TRUE(run(
+        0, get_node(0).allocate_range(caller, filler, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                      std::exchange(offset, offset + length), length)));
+    EXPECT_EQ(std::ranges::count(append_on_all_nodes(), 0), block_count);
   }
 }
 
