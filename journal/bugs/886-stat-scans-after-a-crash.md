@@ -12,5 +12,13 @@ With the lease of 2 s, that passes the bound at about 4 million entries, and soo
 
 **Test.** `LargeDirectoryStallTest.StatOfALargeDirectoryWaitsOnlyForAWritersRecovery` is an expected failure. The same case with a twentieth of the entries passes.
 
-**No fix was tried.** The node that replays the journal sees the buckets that the failed node changed since its last checkpoint, but not its earlier changes that it had not yet reported.
+**No fix was built.** The node that replays the journal sees the buckets that the failed node changed since its last checkpoint, but not its earlier changes that it had not yet reported.
 A node could write its part of the summary into its journal at each checkpoint. Starting a new period at the current time instead would let the mtime go back after a clock that was ahead.
+
+Three more were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| After a node's failure, start a new period just above the server's sum | It never goes back, but it changes the mtime if the failed node had no unreported change, and the mtime must be stable. After a server's restart there is no sum |
+| The same, only if a surviving node changes the directory during the `stat` | Exact, but the reply must say that the server's sum has survived, and a sole writer's crash or a restart of the block server still needs the scan |
+| Scan only the current time slices | Removals and other names change any bucket |

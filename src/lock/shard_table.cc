@@ -323,6 +323,20 @@ void ShardTable::process_queue(ResourceId resource) {
       }
     }
     auto head = queue.requests.begin();
+    // Otherwise kShared and kSharedWrite requests that alternate would each take a turn. The
+    // reverse is not allowed: a move relies on the kShared requests that precede its kSharedWrite.
+    const auto is_grantable_reader = [&](const Request& request) {
+      return request.mode == LockMode::kShared && is_grantable(holders, request.slot, request.mode);
+    };
+    if (head != queue.requests.end() && is_grantable_reader(*head)) {
+      const auto end = std::ranges::find(queue.requests, LockMode::kExclusive, &Request::mode);
+      auto writer = std::ranges::find(head, end, LockMode::kSharedWrite, &Request::mode);
+      for (auto later = writer; later != end; ++later) {
+        if (is_grantable_reader(*later)) {
+          writer = std::rotate(writer, later, later + 1);
+        }
+      }
+    }
     for (; head != queue.requests.end() && is_grantable(holders, head->slot, head->mode); ++head) {
       queue_latency.record(get_time() - head->queue_time);
       grant_lock(resource, holders, *head,
