@@ -20,6 +20,8 @@ inline constexpr uint64_t kOwnerRecordOffset = kReservedAreaBegin + kBlockBytes;
 // Replaces kClaimTokenOffset on a volume with a log area, which no earlier release serves. A host
 // that does not own the volume writes the token, possibly late, and must not undo the log's stamp.
 inline constexpr uint64_t kSeparateClaimTokenOffset = 56 * kKibibyte;
+// From the claim token to the record of the owner that may have writes in flight.
+inline constexpr uint64_t kWriterRecordDistance = 4 * kSectorBytes;
 
 template <PackedStruct T>
 Result<T> read_sector_struct(File& file, uint64_t offset) {

@@ -32,6 +32,34 @@ bool is_covered_by_fence(const OwnerRecord& owner, const OwnerRecord& fenced_own
          is_same_host_boot(owner, fenced_owner);
 }
 
+// Only an owner adds or removes a log area, so all who replace one record agree on the result.
+Result<uint64_t> find_claim_token_offset(File& image) {
+  return TRY(read_log_area(image)).value_or(LogArea()).get_bytes() != 0 ? kSeparateClaimTokenOffset
+                                                                        : kClaimTokenOffset;
+}
+
+Result<OwnerRecord> read_writer_record(File& image, uint64_t claim_token_offset) {
+  return read_sector_struct<OwnerRecord>(image, claim_token_offset + kWriterRecordDistance);
+}
+
+// Returns the record that is then in place. A reservation that rejects the write has also ended
+// those of the displaced host.
+Result<OwnerRecord> restore_displaced_writer(File& image, const OwnerRecord& record,
+                                             const OwnerRecord& writer, const OwnerRecord& local) {
+  if (classify_owner(record, local) == OwnerStatus::kForeign || !writer.is_valid() ||
+      classify_owner(writer, local) != OwnerStatus::kForeign) {
+    return record;
+  }
+  const Status status =
+      write_sector_struct(image, kOwnerRecordOffset, writer, Durability::kVolatile);
+  if (!status && status.error().code == EBADE) {
+    return record;
+  }
+  TRY(Status(status));
+  TRY(image.sync());
+  return writer;
+}
+
 Status refuse_foreign_owner(const File& image, const OwnerRecord& owner, const OwnerRecord& local) {
   if (classify_owner(owner, local) != OwnerStatus::kForeign) {
     return {};
@@ -64,6 +92,9 @@ Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(
     return nullptr;
   }
   const OwnerRecord local = OwnerRecord::create_local(image);
+  const uint64_t claim_token_offset = TRY(find_claim_token_offset(image));
+  previous_record = TRY(restore_displaced_writer(
+      image, *previous_record, TRY(read_writer_record(image, claim_token_offset)), local));
   bool is_fenced = false;
   if (policy == ForeignOwnerPolicy::kTakeOver &&
       classify_owner(*previous_record, local) == OwnerStatus::kForeign) {
@@ -79,9 +110,12 @@ Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(
     TRY(refuse_foreign_owner(image, *previous_record, local));
   }
   TRY(acquire_reservation(image, local));
-  std::unique_ptr<VolumeOwnership> ownership(new VolumeOwnership(image, *previous_record));
+  std::unique_ptr<VolumeOwnership> ownership(
+      new VolumeOwnership(image, *previous_record, claim_token_offset));
   ownership->record_.accepts_standby = accepts_standby ? 1 : 0;
   TRY(ownership->replace_previous_owner(policy));
+  TRY(ownership->check_record());
+  TRY(ownership->write_writer_record(ownership->record_));
   TRY(ownership->renew_lease());
   ownership->renewal_thread_ =
       std::jthread(std::bind_front(&VolumeOwnership::run_renewals, ownership.get()));
@@ -106,10 +140,7 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
     record_.follows_takeover = 1;
     record_.boot_id = std::max(record_.boot_id, read_wall_time_ns());
   }
-  // Only an owner adds or removes a log area, so all who find previous_record_ below agree on this.
-  if (TRY(read_log_area(image_)).value_or(LogArea()).get_bytes() != 0) {
-    claim_token_offset_ = kSeparateClaimTokenOffset;
-  }
+  previous_writer_ = TRY(read_writer_record(image_, claim_token_offset_));
   previous_claim_token_ = TRY(read_sector_struct<uint64_t>(image_, claim_token_offset_));
   if (Status result =
           write_sector_struct(image_, claim_token_offset_, record_.token, Durability::kDurable);
@@ -124,6 +155,11 @@ Status VolumeOwnership::replace_previous_owner(ForeignOwnerPolicy policy) {
     return make_error(EBUSY, path + " is in use: another host has just acquired it");
   }
   TRY(write_record(OwnerState::kAcquiring));
+  if (const OwnerRecord writer = TRY(read_writer_record(image_, claim_token_offset_));
+      writer != previous_writer_) {
+    TRY(refuse_foreign_owner(
+        image_, TRY(restore_displaced_writer(image_, record_, writer, record_)), record_));
+  }
   const bool is_uncontended =
       TRY(read_sector_struct<uint64_t>(image_, claim_token_offset_)) == record_.token;
   if (status == OwnerStatus::kAbsent && is_uncontended) {
@@ -148,6 +184,11 @@ Status VolumeOwnership::write_record(OwnerState state) {
   return write_sector_struct(image_, kOwnerRecordOffset, record_, Durability::kDurable);
 }
 
+Status VolumeOwnership::write_writer_record(const OwnerRecord& record) {
+  return write_sector_struct(image_, claim_token_offset_ + kWriterRecordDistance, record,
+                             Durability::kDurable);
+}
+
 Status VolumeOwnership::save_run_progress(uint64_t boot_id) {
   // Unlike a failed durable write, a failed volatile one does not end the server.
   TRY(write_sector_struct(image_, kRunProgressOffset, RunProgress{boot_id, ~boot_id},
@@ -166,20 +207,21 @@ Status VolumeOwnership::release(uint64_t min_boot_id) {
   record.boot_id = std::max(record.boot_id, min_boot_id);
   record.state = OwnerState::kReleased;
   record.update_checksum();
-  return write_final_record(record);
+  return write_final_record(record, /*writer=*/{});
 }
 
 Status VolumeOwnership::undo_acquisition() {
   TRY(write_sector_struct(image_, claim_token_offset_, previous_claim_token_,
                           Durability::kDurable));
-  return write_final_record(previous_record_);
+  return write_final_record(previous_record_, previous_writer_);
 }
 
-Status VolumeOwnership::write_final_record(const OwnerRecord& record) {
+Status VolumeOwnership::write_final_record(const OwnerRecord& record, const OwnerRecord& writer) {
   // Overwriting the record of a takeover in progress would be safe, but would make it fail.
-  const Status status = check_record().and_then([&] {
-    return write_sector_struct(image_, kOwnerRecordOffset, record, Durability::kDurable);
-  });
+  const Status status =
+      check_record().and_then([&] { return write_writer_record(writer); }).and_then([&] {
+        return write_sector_struct(image_, kOwnerRecordOffset, record, Durability::kDurable);
+      });
   renewal_thread_ = {};
   lease_.revoke({EBUSY, image_.get_path().string() + " has been released"});
   return status;

@@ -11,6 +11,11 @@
 // detect that as in Lamport's fast mutual exclusion: each writes its token to the claim sector,
 // checks and replaces the record, and reads the claim sector again.
 //
+// A contender's write of the record can land after the other has begun to serve, and no wait ends
+// the writes that this owner has in flight. So each owner copies its record to the writer sector
+// before any other write, and clears that when it releases the volume. A process that finds another
+// host there, and has not fenced it, restores that host's record.
+//
 // The lease binds only a process whose clock runs. A takeover therefore first fences the owner's
 // host (host_fence.h), and every owner holds the device's reservation, if it has one.
 // model/ownership.pml verifies the takeover.
@@ -69,12 +74,13 @@ class VolumeOwnership final : public FenceStore {
   bool is_boot_current() const override { return lease_.is_valid(); }
 
  private:
-  VolumeOwnership(File& image, const OwnerRecord& previous_record)
-      : image_(image), previous_record_(previous_record) {}
+  VolumeOwnership(File& image, const OwnerRecord& previous_record, uint64_t claim_token_offset)
+      : image_(image), previous_record_(previous_record), claim_token_offset_(claim_token_offset) {}
 
   Status replace_previous_owner(ForeignOwnerPolicy policy);
   Status write_record(OwnerState state);
-  Status write_final_record(const OwnerRecord& record);
+  Status write_writer_record(const OwnerRecord& record);
+  Status write_final_record(const OwnerRecord& record, const OwnerRecord& writer);
   Duration get_lease_duration() const {
     return record_.accepts_standby != 0 ? kShortOwnerLeaseDuration : kOwnerLeaseDuration;
   }
@@ -83,8 +89,9 @@ class VolumeOwnership final : public FenceStore {
 
   File& image_;
   const OwnerRecord previous_record_;
-  uint64_t claim_token_offset_ = kClaimTokenOffset;
+  const uint64_t claim_token_offset_;
   uint64_t previous_claim_token_ = 0;
+  OwnerRecord previous_writer_;
   OwnerRecord record_ = OwnerRecord::create_local(image_);
   WriteLease lease_;
   std::jthread renewal_thread_;

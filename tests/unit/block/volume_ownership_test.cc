@@ -138,6 +138,32 @@ TEST_F(VolumeOwnershipTest, ClaimOfAContenderForcesAWaitForItsLease) {
   EXPECT_GT(WriteLease::read_clock() - start_time, kOwnerLeaseDuration);
 }
 
+// Bug 982. The other host has begun to serve when this one's write of the record lands.
+TEST_F(VolumeOwnershipTest, LateContenderRestoresTheRecordOfTheOwnerThatItHasDisplaced) {
+  const OwnerRecord record = create_foreign_record();
+  inject_write(2, kClaimTokenOffset + kWriterRecordDistance, record);
+  EXPECT_EQ(get_error_code(VolumeOwnership::acquire(image)), EBUSY);
+  EXPECT_EQ(require_value(read_owner_record(image)), record);
+}
+
+// Bug 982. The late contender was killed, or the late write was that of its release.
+TEST_F(VolumeOwnershipTest, DisplacedOwnerIsFencedBeforeAnyOtherHostServes) {
+  for (const OwnerState state : {OwnerState::kAcquiring, OwnerState::kReleased}) {
+    write_record(create_record(state, [](OwnerRecord&) {}));
+    require_value(write_sector_struct(image, kClaimTokenOffset + kWriterRecordDistance,
+                                      create_foreign_record(), Durability::kDurable));
+    EXPECT_EQ(get_error_code(VolumeOwnership::acquire(image)), EBUSY);
+    int fence_count = 0;
+    const auto ownership =
+        VolumeOwnership::acquire(image, ForeignOwnerPolicy::kTakeOver, [&](const std::string&) {
+          ++fence_count;
+          return Status();
+        });
+    EXPECT_TRUE(ownership);
+    EXPECT_EQ(fence_count, 1);
+  }
+}
+
 TEST_F(VolumeOwnershipTest, ReleaseKeepsTheRecordOfATakeover) {
   const auto ownership = require_value(VolumeOwnership::acquire(image));
   const OwnerRecord record = create_foreign_record();
