@@ -26,7 +26,7 @@ The server ends a hold by itself, and the release says whether it did. A paused 
 The next hold waits twice the previous one's duration, since failed attempts in a loop would otherwise leave no time to renew a lease.
 Three holds of 1 s in a row under load, with the lease of 2 s, fenced nobody (`SlowCapturesAreAbandonedAndFenceNobody`).
 
-`FICLONE` returns early only for a fatal signal, so `cp --reflink` runs as a child process, through the same runner as a configured command.
+One `cp --reflink` under the hold was too slow for a fragmented image; [761](bugs/761-snapshot-needs-time-and-space.md) has what replaced it.
 
 The command checks the captured owner record against the boot id of the server that it held. Without that, a wrong `image` would give a copy of another running volume, made with no hold.
 

@@ -139,6 +139,22 @@ class NbdClient final : public BlockClient {
     co_return reply.has_value();
   }
 
+  Task<Result<std::vector<uint64_t>>> take_changed_regions(ServedFile file) override {
+    std::vector<uint64_t> indexes;
+    while (true) {
+      const Bytes reply =
+          CO_TRY(co_await execute(nbd::kTakeChanges, 0, static_cast<uint64_t>(file), 0));
+      for (size_t offset = 0; offset < reply.size(); offset += sizeof(nbd::Big64)) {
+        const uint64_t index =
+            *nbd::decode_struct<nbd::Big64>(ByteSpan(reply).subspan(offset, sizeof(nbd::Big64)));
+        if (index == nbd::kNoRegion) {
+          co_return indexes;
+        }
+        indexes.push_back(index);
+      }
+    }
+  }
+
   Task<Status> register_writer(Registration registration) override {
     const nbd::RegistrationPayload payload{registration.boot_id, registration.slot,
                                            registration.generation};

@@ -6,6 +6,8 @@
 
 namespace tandemfs {
 
+enum class ServedFile : uint8_t { kImage, kLog };
+
 inline constexpr uint32_t kRegistrationSlotCount = 512;
 // The first slots are those of the nodes. Only their writes change files.
 inline constexpr uint32_t kNodeSlotCount = 256;
@@ -74,6 +76,8 @@ class BlockClient : public BlockDevice {
   virtual Task<Status> hold_writes(Duration timeout) = 0;
   // Returns false if the hold had expired.
   virtual Task<Result<bool>> release_writes() = 0;
+  // Returns the regions of `file` that have changed since the previous call; see ChangeTracker.
+  virtual Task<Result<std::vector<uint64_t>>> take_changed_regions(ServedFile file) = 0;
 
   // Waits until the client has failed and returns the cause.
   virtual Task<Error> wait_for_failure() = 0;

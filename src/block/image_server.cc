@@ -244,9 +244,9 @@ class ThreadedImageServer final : public ImageServer {
       TRY(recover_image(*log_location_));
     }
     write_hold_ = std::make_unique<WriteHold>(ownership_->get_lease());
-    image_->set_write_gate(write_hold_.get());
+    write_hold_->add_file(*image_);
     if (log_) {
-      log_->set_write_gate(write_hold_.get());
+      write_hold_->add_file(*log_);
     }
     ImageStoreOptions store_options = get_store_options(options);
     if (accepts_standby_) {

@@ -95,7 +95,12 @@ enum Command : uint16_t {
   kHoldWrites = 0x7412,
   kReleaseWrites = 0x7413,
   kCountConnections = 0x7414,  // The offset field is the slot.
+  kTakeChanges = 0x7415,  // The offset field is a ServedFile.
 };
+
+// The reply to kTakeChanges has this many region indexes. The unused ones are last, and kNoRegion.
+inline constexpr size_t kChangeReplyCount = 512;
+inline constexpr uint64_t kNoRegion = UINT64_MAX;
 
 // Each value equals the Linux errno of the same meaning.
 enum ErrorCode : uint32_t {
@@ -174,6 +179,9 @@ struct Request {
     }
     if (command == kExtend || command == kCountConnections) {
       return sizeof(Big64);
+    }
+    if (command == kTakeChanges) {
+      return kChangeReplyCount * sizeof(Big64);
     }
     return command == kRead ? length.value() : 0;
   }

@@ -244,6 +244,8 @@ Task<Result<Bytes>> ServerSession::execute(const Operation& operation) {
     }
     case nbd::kHoldWrites:
       co_return co_await hold_writes(request.offset);
+    case nbd::kTakeChanges:
+      co_return take_changes(request.offset);
     case nbd::kReleaseWrites:
       if (write_hold_ == nullptr || !write_hold_->end_hold(hold_id_)) {
         co_return make_error(nbd::kErrorMismatch);
@@ -362,6 +364,24 @@ Task<Result<Bytes>> ServerSession::hold_writes(uint64_t timeout_ns) {
   spdlog::info("{} holds all writes", stream_.get_peer_name());
   hold_id_ = co_await write_hold_->start_hold(Duration(timeout_ns));
   co_return Bytes();
+}
+
+// A file that the server does not use has no changes.
+Result<Bytes> ServerSession::take_changes(uint64_t file_index) {
+  if (write_hold_ == nullptr) {
+    return make_error(nbd::kErrorInvalid);
+  }
+  std::vector<uint64_t> indexes;
+  if (const std::vector<File*>& files = write_hold_->get_files(); file_index < files.size()) {
+    indexes = subscriptions_.try_emplace(file_index, files[file_index]->get_change_tracker())
+                  .first->second.take_regions(nbd::kChangeReplyCount);
+  }
+  indexes.resize(nbd::kChangeReplyCount, nbd::kNoRegion);
+  Bytes reply;
+  for (const uint64_t index : indexes) {
+    append_bytes(reply, get_struct_bytes(nbd::Big64(index)));
+  }
+  return reply;
 }
 
 Task<Status> ServerSession::modify(const Operation& operation) {

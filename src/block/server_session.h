@@ -7,10 +7,13 @@
 // OwnershipConfirmer. A request is never cancelled when its connection closes, so the WriteRegistry
 // holds each write for as long as it can still change the device.
 
+#include <map>
+
 #include "base/shared_budget.h"
 #include "block/fence_store.h"
 #include "block/nbd_protocol.h"
 #include "block/ownership_confirmer.h"
+#include "block/storage/change_tracker.h"
 #include "block/write_registry.h"
 #include "runtime/task_scope.h"
 
@@ -59,6 +62,7 @@ class ServerSession {
   Task<Result<Bytes>> allocate_range(const Operation& operation);
   Task<Result<Bytes>> extend(const Operation& operation);
   Task<Result<Bytes>> hold_writes(uint64_t timeout_ns);
+  Result<Bytes> take_changes(uint64_t file_index);
   Task<Status> modify(const Operation& operation);
   Task<Result<Bytes>> write_batch(Operation& operation);
 
@@ -80,6 +84,7 @@ class ServerSession {
   const Duration flush_latency_;
   const nbd::ClientFeatures features_;
   uint64_t hold_id_ = 0;
+  std::map<uint64_t, ChangeTracker::Subscription> subscriptions_;  // By ServedFile.
   std::optional<Registration> registration_;
   bool is_closed_ = false;
   uint32_t requests_in_flight_ = 0;

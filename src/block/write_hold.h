@@ -17,6 +17,14 @@ class WriteHold final : public WriteGate {
   // `next_gate` follows the wait, so that its checks are not outdated by it.
   explicit WriteHold(WriteGate& next_gate) : next_gate_(next_gate) {}
 
+  // Becomes the gate of `file`. Not thread-safe.
+  void add_file(File& file) {
+    file.set_write_gate(this);
+    files_.push_back(&file);
+  }
+  // In the order of add_file, which is that of ServedFile.
+  const std::vector<File*>& get_files() const { return files_; }
+
   Status run_write(const std::function<Status()>& write) override;
 
   // Returns the hold's id once no write is in progress, or once the hold has expired. It expires
@@ -33,6 +41,7 @@ class WriteHold final : public WriteGate {
   bool is_draining(uint64_t hold_id);
 
   WriteGate& next_gate_;
+  std::vector<File*> files_;
   std::mutex mutex_;
   std::condition_variable hold_ended_;
   uint64_t hold_id_ = 0;

@@ -174,6 +174,27 @@ TEST_F(SnapshotTest, HasEveryDeliveryThatHadReturned) {
   }
 }
 
+// Bug 761. At full size, one reflink of the whole image takes several seconds. In both sizes the
+// deliveries change regions that have already been copied.
+TEST_F(SnapshotTest, FragmentedImageIsCopiedWhileDeliveriesContinue) {
+  stop_cluster();
+  {
+    const FileDescriptor image = open_file(get_image_path(), O_RDWR);
+    const uint64_t step_bytes = select_size(64, 2) * kBlockBytes;
+    std::string block(kBlockBytes, 0);
+    for (uint64_t offset = 0; offset < 2 * kGibibyte; offset += step_bytes) {
+      ASSERT_EQ(pread(image.get(), block.data(), kBlockBytes, offset), kBlockBytes);
+      write_range(image, offset, block);
+    }
+    ASSERT_EQ(fsync(image.get()), 0);
+  }
+  restart_processes();
+  const OrderedLoad load(get_directory() / "mnt");
+  const std::vector<size_t> counts = load.wait_for_progress();
+  run_snapshot({"create", "daily"});
+  check_snapshot("daily", counts);
+}
+
 TEST_F(SnapshotTest, MountRestoresARemovedFileAndChangesNothing) {
   write_file(get_mount(0) / "new/message", "body");
   run_snapshot({"create", "daily"});

@@ -59,7 +59,7 @@ class SystemFile final : public File {
   }
 
   Result<bool> discard(uint64_t offset, uint64_t length) override {
-    const Status status = run_gated_write([&] {
+    const Status status = change_range(offset, length, [&] {
       if (kind_ == FileKind::kRawDevice) {
         // On a device, FALLOC_FL_PUNCH_HOLE writes zeros, which dm-thin does not support.
         const std::array range = {offset, length};
@@ -164,6 +164,9 @@ class SystemFile final : public File {
     }
     std::ignore = run_gated_write([&] {
       write_concurrently(descriptor_.get(), writes);
+      for (const RangeWrite& write : writes) {
+        get_change_tracker().record_change(write.offset, write.data.size());
+      }
       return Status();
     });
   }
@@ -171,8 +174,18 @@ class SystemFile final : public File {
   Status sync_data() override { return check_result(fdatasync(descriptor_.get()), "sync"); }
 
  private:
-  Status write_aligned(uint64_t offset, ByteSpan data, Durability durability) {
+  // The change is recorded inside the gate, so that none is missing once the writes are held.
+  template <typename Function>
+  Status change_range(uint64_t offset, uint64_t length, const Function& change) {
     return run_gated_write([&] {
+      Status status = change();
+      get_change_tracker().record_change(offset, length);
+      return status;
+    });
+  }
+
+  Status write_aligned(uint64_t offset, ByteSpan data, Durability durability) {
+    return change_range(offset, data.size(), [&] {
       return transfer("write", pwritev2, offset, data,
                       durability != Durability::kVolatile ? RWF_DSYNC : 0);
     });

@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "block/block_device.h"
+#include "block/storage/change_tracker.h"
 
 namespace tandemfs {
 
@@ -71,6 +72,8 @@ class File {
 
   // Every later change of the file passes through `gate`, unless it is null. Not thread-safe.
   void set_write_gate(WriteGate* gate) { write_gate_ = gate; }
+  // Has the changes of a file that open_file has returned.
+  ChangeTracker& get_change_tracker() { return change_tracker_; }
 
   virtual Status read(uint64_t offset, std::span<uint8_t> output) = 0;
   // See BlockDevice::list_data_ranges.
@@ -113,6 +116,7 @@ class File {
   Status run_sync(const std::function<Status()>& sync);
 
   WriteGate* write_gate_ = nullptr;
+  ChangeTracker change_tracker_;
   std::mutex sync_mutex_;
   Error sync_error_;  // Constant once has_sync_failed_ is set.
   std::atomic<bool> has_sync_failed_ = false;

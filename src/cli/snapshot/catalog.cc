@@ -75,35 +75,26 @@ class SignalBlock {
   sigset_t previous_signals_{};
 };
 
-Task<> store_status(Task<Status> task, std::optional<Status>& status, Event& has_ended) {
-  status = co_await task;
-  has_ended.set();
-}
-
 // Returns the boot id of the block server.
 Task<Result<uint64_t>> capture_with_held_writes(EventLoop& loop, const ClusterConfig& cluster,
-                                                Task<Status> capture, bool may_cancel) {
+                                                const SnapshotStorage& storage, std::string name,
+                                                Path snapshot_image) {
   const Duration timeout = std::min<Duration>(kMaxWriteHold, cluster.lease / 2);
+  std::optional<SignalBlock> signal_block(std::in_place);  // The resolver's thread inherits it.
   const auto client = CO_TRY(
       co_await BlockClient::connect_to_owner(loop, cluster.list_block_servers(), kServerTimeout));
+  signal_block.reset();
+  const SnapshotStorage::Capture capture =
+      CO_TRY(co_await storage.prepare_capture(loop, *client, name, snapshot_image, timeout));
+  signal_block.emplace();
   CO_TRY(co_await client->hold_writes(timeout));
-  std::optional<Status> status;
-  Event has_ended;
-  TaskScope scope;
-  scope.spawn(store_status(std::move(capture), status, has_ended));
-  const bool is_in_time = co_await has_ended.wait(get_time() + timeout);
-  if (may_cancel) {
-    scope.close();
-  }
-  const Result<bool> release_result = co_await client->release_writes();
-  co_await scope.join();
-  const bool was_held = CO_TRY(Result<bool>(release_result));
-  if (!is_in_time || !was_held || !status) {
+  const Status status = co_await capture();
+  if (!CO_TRY(co_await client->release_writes())) {
     co_return make_error(ETIMEDOUT, fmt::format("the capture took longer than the {} for which "
                                                 "writes can be held; no snapshot was made",
                                                 format_duration(timeout)));
   }
-  CO_TRY(Status(*status));
+  CO_TRY(Status(status));
   co_return client->get_boot_id();
 }
 
@@ -234,14 +225,9 @@ Result<FileDescriptor> SnapshotCatalog::begin_change() const {
 }
 
 Status SnapshotCatalog::capture_volume(const std::string& name, const Path& snapshot_image) const {
-  uint64_t boot_id = 0;
-  {
-    const SignalBlock signal_block;
-    EventLoop loop(TRY(load_cluster_key(settings_)));
-    boot_id = TRY(loop.run(capture_with_held_writes(
-        loop, settings_.cluster, storage_->capture_image(loop, name, snapshot_image),
-        storage_->may_cancel_capture())));
-  }
+  EventLoop loop(TRY(load_cluster_key(settings_)));
+  const uint64_t boot_id = TRY(
+      loop.run(capture_with_held_writes(loop, settings_.cluster, *storage_, name, snapshot_image)));
   TRY(storage_->attach_capture(name, snapshot_image));
   return verify_capture(snapshot_image, boot_id);
 }

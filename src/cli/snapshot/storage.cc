@@ -9,6 +9,7 @@
 #include "base/file_descriptor.h"
 #include "block/storage/log_location.h"
 #include "cli/power_fence_command.h"
+#include "cli/snapshot/reflink_copy.h"
 #include "cli/units.h"
 
 namespace tandemfs {
@@ -17,6 +18,7 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr std::chrono::minutes kCommandTimeout(5);
+constexpr int kMaxCopyPassCount = 16;
 
 // The image, and its intent log if the block server uses one.
 std::vector<Path> list_image_files(const Path& image) {
@@ -25,6 +27,13 @@ std::vector<Path> list_image_files(const Path& image) {
     paths.push_back(log_path);
   }
   return paths;
+}
+
+Task<Status> copy_changes(std::shared_ptr<std::vector<ReflinkCopy>> copies) {
+  for (ReflinkCopy& copy : *copies) {
+    CO_TRY(co_await copy.copy_changes());
+  }
+  co_return Status();
 }
 
 class ReflinkStorage final : public SnapshotStorage {
@@ -53,17 +62,25 @@ class ReflinkStorage final : public SnapshotStorage {
     return {};
   }
 
-  // A large image has many extents. Only a signal ends FICLONE early, so another process calls it.
-  Task<Status> capture_image(EventLoop& loop, std::string /*name*/,
-                             Path snapshot_image) const override {
-    std::vector<std::string> command = {"/bin/cp", "--reflink=always", "--preserve=ownership"};
+  Task<Result<Capture>> prepare_capture(EventLoop& /*loop*/, BlockClient& client,
+                                        std::string /*name*/, Path snapshot_image,
+                                        Duration hold_timeout) const override {
+    const auto copies = std::make_shared<std::vector<ReflinkCopy>>();
     for (const Path& path : list_image_files(image_)) {
-      command.push_back(path);
+      copies->push_back(CO_TRY(co_await ReflinkCopy::start(
+          client, path == image_ ? ServedFile::kImage : ServedFile::kLog, path,
+          snapshot_image.parent_path() / path.filename())));
     }
-    return run_power_fence_command(loop, command, snapshot_image.parent_path(), kCommandTimeout);
+    // Each pass copies what has changed during the previous one.
+    for (int count = 0; count < kMaxCopyPassCount; ++count) {
+      const auto start_time = std::chrono::steady_clock::now();
+      CO_TRY(co_await copy_changes(copies));
+      if (std::chrono::steady_clock::now() - start_time < hold_timeout / 8) {
+        break;
+      }
+    }
+    co_return [copies] { return copy_changes(copies); };
   }
-
-  bool may_cancel_capture() const override { return true; }
 
   Status attach_capture(const std::string& /*name*/, const Path& snapshot_image) const override {
     for (const Path& path : list_image_files(snapshot_image)) {
@@ -100,13 +117,11 @@ class CommandStorage final : public SnapshotStorage {
 
   Status check_capability(const Path& /*directory*/) const override { return {}; }
 
-  Task<Status> capture_image(EventLoop& loop, std::string name,
-                             Path /*snapshot_image*/) const override {
-    return start_action(loop, {"capture", name});
+  Task<Result<Capture>> prepare_capture(EventLoop& loop, BlockClient& /*client*/, std::string name,
+                                        Path /*snapshot_image*/,
+                                        Duration /*hold_timeout*/) const override {
+    co_return [this, &loop, name] { return start_action(loop, {"capture", name}); };
   }
-
-  // A program such as lvcreate suspends the storage, and only it resumes that.
-  bool may_cancel_capture() const override { return false; }
 
   Status attach_capture(const std::string& name, const Path& snapshot_image) const override {
     EventLoop loop(generate_cluster_key());

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "block/block_client.h"
 #include "net/event_loop.h"
 
 namespace tandemfs {
@@ -19,11 +20,14 @@ class SnapshotStorage {
   // Fails, and says what is needed, if a capture into `directory` cannot work or would endanger the
   // live image.
   virtual Status check_capability(const std::filesystem::path& directory) const = 0;
-  // Runs while the writes are held. Cancellation kills its processes.
-  virtual Task<Status> capture_image(EventLoop& loop, std::string name,
-                                     std::filesystem::path snapshot_image) const = 0;
-  // Whether a late capture is killed. Otherwise it must run to its end.
-  virtual bool may_cancel_capture() const = 0;
+  // Does what needs no hold, until the rest fits `hold_timeout` if that is possible. The result is
+  // that rest, which must run to its end: a program such as lvcreate suspends the storage, and only
+  // it resumes that.
+  using Capture = std::function<Task<Status>()>;
+  virtual Task<Result<Capture>> prepare_capture(EventLoop& loop, BlockClient& client,
+                                                std::string name,
+                                                std::filesystem::path snapshot_image,
+                                                Duration hold_timeout) const = 0;
   // Makes a capture durable and readable.
   virtual Status attach_capture(const std::string& name,
                                 const std::filesystem::path& snapshot_image) const = 0;
