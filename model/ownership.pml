@@ -67,7 +67,7 @@ inline run_fence_command() {
 }
 
 inline restore_writer() {
-  record.token = writer_token;
+  record.token = MAX_STARTS + token;
   record.host = writer_host;
   record.is_owned = false;
   record.accepts_standby = false

@@ -11,6 +11,7 @@
 | Rejected | Reason |
 | --- | --- |
 | A fence after any contention | A restart that merely coincides with the standby's claim would power off a healthy host |
+| Restoring the owner's token too, so that it carries on | The model found that this revives an owner that an earlier release has deposed |
 | The record in the claim sector | A contender that had lost would be named as the owner, and both would fail |
 
 **Cost.** One more write for each start and stop. An owner of 502501e2 writes no copy, so the bug remains while one host runs that release. A `take-over` that is killed before it ends must be repeated.

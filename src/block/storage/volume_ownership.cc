@@ -42,20 +42,27 @@ Result<OwnerRecord> read_writer_record(File& image, uint64_t claim_token_offset)
   return read_sector_struct<OwnerRecord>(image, claim_token_offset + kWriterRecordDistance);
 }
 
-// Returns the record that is then in place. A reservation that rejects the write has also ended
-// those of the displaced host.
+// `record` was read before `writer`. Returns the record that is then in place.
 Result<OwnerRecord> restore_displaced_writer(File& image, const OwnerRecord& record,
-                                             const OwnerRecord& writer, const OwnerRecord& local) {
+                                             OwnerRecord writer, const OwnerRecord& local) {
   if (classify_owner(record, local) == OwnerStatus::kForeign || !writer.is_valid() ||
       classify_owner(writer, local) != OwnerStatus::kForeign) {
     return record;
   }
-  const Status status =
-      write_sector_struct(image, kOwnerRecordOffset, writer, Durability::kVolatile);
-  if (!status && status.error().code == EBADE) {
-    return record;
+  if (const auto latest = TRY(read_sector_struct<OwnerRecord>(image, kOwnerRecordOffset));
+      latest != record) {
+    return latest;
   }
-  TRY(Status(status));
+  // The displaced process must not regain its lease, because another may have served since.
+  writer.token = local.token;
+  writer.update_checksum();
+  if (const Status status =
+          write_sector_struct(image, kOwnerRecordOffset, writer, Durability::kVolatile);
+      !status) {
+    // A reservation that rejects this write excludes one of the two hosts anyway.
+    return status.error().code == EBADE ? Result<OwnerRecord>(record)
+                                        : tl::unexpected(status.error());
+  }
   TRY(image.sync());
   return writer;
 }

@@ -143,7 +143,9 @@ TEST_F(VolumeOwnershipTest, LateContenderRestoresTheRecordOfTheOwnerThatItHasDis
   const OwnerRecord record = create_foreign_record();
   inject_write(2, kClaimTokenOffset + kWriterRecordDistance, record);
   EXPECT_EQ(get_error_code(VolumeOwnership::acquire(image)), EBUSY);
-  EXPECT_EQ(require_value(read_owner_record(image)), record);
+  const OwnerRecord restored = require_value(read_owner_record(image)).value();
+  EXPECT_TRUE(restored.is_valid() && is_same_host_boot(restored, record));
+  EXPECT_NE(restored.token, record.token);
 }
 
 // Bug 982. The late contender was killed, or the late write was that of its release.
