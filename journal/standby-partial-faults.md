@@ -19,6 +19,19 @@ A majority of the lock servers must report the fault. The times are for the defa
 After any failover, the lock servers report the last three only once the new owner has had no fault for 60 s. A fault that the takeover has not cured therefore causes no second one.
 They hold this state, because the standby that would act is a new process.
 
+## Measurements
+
+Real processes in network namespaces, 3 idle nodes, on 3 cores of a machine with a load average near 80. The time is from the fault to the end of one write.
+
+| Fault | Time |
+| --- | --- |
+| Two nodes cannot reach the owner | 2.33, 2.48, 2.53 and 3.74 s. The logs of the slow run were not kept |
+| One node cannot | 5.91 s |
+| The owner runs for 2 ms in every 350 ms | 6.16 s |
+| A node dies with the owner | 2.89 s |
+
+Only the simulator has run an owner that cannot write, and the cases in which the owner must stay.
+
 ## Options that were rejected
 
 All on paper.

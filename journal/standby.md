@@ -25,6 +25,8 @@ A third host was left out. Two standbys would both fence the owner and not each 
 
 ## Three gaps that an independent test found
 
+What this section leaves open was fixed later: see [partial faults](standby-partial-faults.md), [744](bugs/744-standby-with-an-unwritable-device.md) and [745](bugs/745-slowly-stopping-owner-is-fenced.md).
+
 - **An owner that only the nodes cannot reach** still answered the lock servers, so callers waited for an operator. A node now reports when one address refuses its connection and the other is unreachable.
   The refusal shows that the standby's host is reachable, so a failure of the nodes' own network fences nobody. The standby acts when a majority of the lock servers has had that report from most of its nodes for
   `standby_timeout`. The node's two timeouts come first, so callers wait about 5 s. Only the simulator has run this.
@@ -68,7 +70,7 @@ The history checker, 3 nodes at 250 steps a second, a load average above 100, on
 With `bench/faults`, 4 nodes and one run each, a lock server that died with the owner made the stall 2.72 s, and a node 3.64 s. The first boot waits half a lease for a missing voter,
 and the first admission a whole lease for a missing node. Both could count from the old owner's last answer. That was not built: no survivor knows that time for certain, because the last
 writes of the view record may be lost. Counting from the fence would be safe, and saves only 0.45 s. Counting from the last coordinator's own last write would give about 2.7 s, but then no coordinator may renew a lease
-before its first write is durable, and an array that loses that write would cost freshness. A node whose process has only crashed [no longer adds a lease](faults-at-the-peak.md#a-crashed-process).
+before its first write is durable, and an array that loses that write would cost freshness. [A later rule](bugs/741-failover-with-a-dead-node.md) asks every lock server for its last write. A node whose process has only crashed [no longer adds a lease](faults-at-the-peak.md#a-crashed-process).
 
 Four runs of 24 overlapping faults of all kinds, in both clock modes, had 32 failovers and broke no promise. Three of them failed the rule `log`: an owner that resumes logs each write that
 it refuses as an error. The checker now expects those lines.

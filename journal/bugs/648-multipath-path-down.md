@@ -10,4 +10,4 @@
 
 **Test.** `ReservationTest` reserves with each path down in turn, and takes over with one down.
 
-**Remaining.** While the server runs, multipathd must register a new path, from `reservation_key`. Without that setting the server exits at its first write on the path, and its restart registers it.
+**Remaining.** While the server runs, multipathd must register a new path, from `reservation_key`. Without that setting the server exits at its first write on the path, and its restart registers it. A guest run confirmed that, and the call that waited then completed. The server cannot safely register the path itself: a preempt between its test of the reservation and that registration would give a fenced host its writes back.

@@ -15,4 +15,4 @@ So with a reservation, `ready` cannot reflect rejected writes before the first a
 
 **Test.** `StandbyTest.DeviceThatRejectsWritesFencesNobody` was the expected failure. `TakeOverOfADeviceThatRejectsWritesFencesNobody` is new. No test has an array that rejects only a registrant's writes.
 
-**Cost.** One write a second. The block was the end of the recovery history, which has 88 entries instead of 96.
+**Cost.** One write a second. The block was the end of the recovery history, which loses 8 entries.

@@ -307,6 +307,16 @@ TEST(BlockServerUnitTest, HasAStateDirectory) {
               testing::HasSubstr("\nStateDirectory="));
 }
 
+TEST(BlockServerUnitTest, StopsBeforeTheServicesOfItsDevice) {
+  for (const std::string name : {"block-server", "standby"}) {
+    const std::string unit =
+        read_file(TANDEMFS_PACKAGING_DIRECTORY "/systemd/tandemfs-" + name + ".service");
+    for (const std::string service : {"iscsid", "open-iscsi", "multipathd"}) {
+      EXPECT_THAT(unit, testing::ContainsRegex("\nAfter=[^\n]*" + service + "\\.service")) << name;
+    }
+  }
+}
+
 TEST_F(ServiceUnitTest, StateDirectoryOnANetworkDeviceFormsNoOrderingCycle) {
   if (run_command({"sh", "-c", "command -v systemd-analyze"}).exit_code != 0) {
     GTEST_SKIP() << "systemd-analyze is not installed";

@@ -96,13 +96,20 @@ class Registrant {
   Status preempt(uint64_t holder_key) const {
     // A host that could not store its key afterwards would lock out both hosts.
     TRY(probe_writes(*image_));
-    TRY(run_on_any_path(
-        "IOC_PR_PREEMPT_ABORT", IOC_PR_PREEMPT_ABORT,
-        pr_preempt{.old_key = key_, .new_key = holder_key, .type = kReservationType, .flags = 0}));
+    TRY(preempt_and_abort(key_, holder_key));
     if (holder_key == key_) {  // The other paths of this host were among them.
       TRY(set_key(key_));
     }
     return reserve();
+  }
+
+  // As `preempt`, for a reservation that is known to exist. If a path fails during that command,
+  // the array may already have moved the reservation to it, and then rejects the repetition.
+  // Preempting this host's own key yields the reservation only in that case.
+  Status replace_holder(uint64_t holder_key) const {
+    const Status status = preempt(holder_key);
+    return status || (holder_key != key_ && wait_for_earlier_aborts() && preempt(key_)) ? Status()
+                                                                                        : status;
   }
 
   Result<uint64_t> read_holder_key() const {
@@ -123,6 +130,23 @@ class Registrant {
  private:
   Registrant(File& image, std::vector<FileDescriptor> paths, uint64_t key)
       : image_(&image), paths_(std::move(paths)), key_(key) {}
+
+  Status preempt_and_abort(uint64_t own_key, uint64_t preempted_key) const {
+    return run_on_any_path(
+        "IOC_PR_PREEMPT_ABORT", IOC_PR_PREEMPT_ABORT,
+        pr_preempt{
+            .old_key = own_key, .new_key = preempted_key, .type = kReservationType, .flags = 0});
+  }
+
+  // An array executes one abort at a time. This one is of a key that only the working paths have:
+  // Linux's target deadlocks if it removes the registration of a path whose abort is running.
+  Status wait_for_earlier_aborts() const {
+    const uint64_t temporary_key = key_ ^ 2U;
+    TRY(set_key(temporary_key));
+    Status status = preempt_and_abort(temporary_key, temporary_key);
+    TRY(set_key(key_));
+    return status;
+  }
 
   // Succeeds if one path does. multipathd registers a path that returns.
   Status set_key(uint64_t key) const {
@@ -172,7 +196,7 @@ Result<bool> acquire_reservation(File& image, const OwnerRecord& local) {
   }
   const Status status = registrant->store_key_or_unregister([&]() -> Status {
     return registrant->reserve() ? Status()
-                                 : registrant->preempt(TRY(registrant->read_holder_key()));
+                                 : registrant->replace_holder(TRY(registrant->read_holder_key()));
   }());
   if (!status) {
     return make_error(
@@ -184,6 +208,9 @@ Result<bool> acquire_reservation(File& image, const OwnerRecord& local) {
 }
 
 Status preempt_reservation(File& image, const OwnerRecord& local) {
+  TRY(open_paths(image));
+  // Only a host that is not yet registered can see that.
+  const bool is_reserved = !TRY(probe_writes(image));
   const Registrant registrant = TRY(Registrant::create(image, local));
   return registrant.store_key_or_unregister([&]() -> Status {
     const uint64_t holder_key = TRY(registrant.read_holder_key());
@@ -196,7 +223,7 @@ Status preempt_reservation(File& image, const OwnerRecord& local) {
     if (holder_key == 0 || is_own_key) {
       return make_error(ENOENT, "its owner has not reserved it");
     }
-    return registrant.preempt(holder_key);
+    return is_reserved ? registrant.replace_holder(holder_key) : registrant.preempt(holder_key);
   }());
 }
 
