@@ -13,15 +13,12 @@ That replaces the search for a bind mount, and three uses of `open_tree`.
 **Tests.** These failed without the fix: the three of `UnreachableMountTest`, `PrivilegedMoveTest.ParentFollowsAMoveIfNoPathLeadsToTheMount`, `DirectoryCacheTest.RemovalRevokesTheEntryIfNoPathLeadsToTheMount`,
 and `BlockedHelperDoesNotFailAnUnmount` and `RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` of `BusyMountTest`. A covered mount was how tests made the helpers fail, so the code for a failed helper now has no test.
 
-**Cost.** Making the mount takes 26 µs, and closing it 255 µs for an expedited RCU grace period, which interrupts the machine's processors. `umount` can return while a helper still has its mount, and the node then ends with that helper.
-Medians of 300 calls in ms, while another node has the file open, in three alternating runs on a machine with a load of about 70:
-
-| Helpers use | Append | `fchown` |
-| --- | --- | --- |
-| The mount point | 3.4, 2.9, 2.9 | 3.0, 2.7, 2.9 |
-| A private mount | 4.2, 3.6, 4.4 | 4.4, 4.0, 4.5 |
+**Cost.** Making the mount takes 26 µs. Closing it takes 255 µs for an expedited RCU grace period, which interrupts the machine's processors, but follows the helper's result.
+`umount` can return while a helper still has its mount, and the node then ends with that helper. Appends and `fchown` with the file open on another node showed no difference beyond the noise of a loaded machine.
 
 **Failed attempts and wrong guesses.**
 - A private mount only where no path leads to the mount, or a clone was used before, costs nothing and ends the EIO. But 6 of 12 runs of the two racing tests still gave EBUSY, against none.
 - The first version passed the node's descriptor of the device, which helper threads close at their start. They now borrow it with `pidfd_getfd`, and close it before their first request.
 - One EBUSY remained in three runs with the fix, and none in six in a mount namespace of their own. So it was probably another program's, and the racing tests permit two.
+- At first a helper closed its mount before it returned. The median of those appends rose from 2.9 to 3.4 ms to 3.6 to 4.4 ms. Worse, a blocked fill gives up only after 200 polls by a helper: under the load of [766](766-truncation-misses-busy-kernel.md),
+  the longest call rose from 3.7 s to 7.9 and 10.7 s, which no test showed. With the close at the thread's exit it is 3.7 and 4.1 s.

@@ -118,7 +118,13 @@ FileDescriptor MountRoot::open_root() const {
     return FileDescriptor();
   }
   FileDescriptor root(fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_NOATIME));
-  return root && get_device(root) == device_ ? std::move(root) : FileDescriptor();
+  if (!root || get_device(root) != device_) {
+    return FileDescriptor();
+  }
+  // The last close waits for an RCU grace period, which must not delay the helper's result.
+  thread_local FileDescriptor closed_at_exit;
+  closed_at_exit = FileDescriptor(fcntl(root.get(), F_DUPFD_CLOEXEC, 0));
+  return root;
 }
 
 FileDescriptor MountRoot::open_mount_point() const {

@@ -42,8 +42,8 @@ class MountRoot {
   void set_connection(int connection) { connection_ = connection; }
 
   // Returns an O_PATH descriptor of a new mount of the filesystem, or an empty one. That mount
-  // needs no path, has no mounts below it, and makes no other one busy. Closing the descriptor
-  // waits for an RCU grace period.
+  // needs no path, has no mounts below it, and makes no other one busy. It lasts until the calling
+  // thread exits, so that must be a helper thread.
   FileDescriptor open_root() const;
   // Returns an O_PATH descriptor, which is empty if the mount point leads to another filesystem.
   FileDescriptor open_mount_point() const;
