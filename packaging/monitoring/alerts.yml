@@ -50,6 +50,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: This node has no admission, so its calls wait. Its log has the cause.
+      - alert: TandemfsCallStalled
+        expr: tandemfs_node_oldest_call_age_seconds >= 60
+        labels: {severity: critical}
+        annotations:
+          summary: A call on this node has waited for a minute. Run tandemfs status, and read its log.
       - alert: TandemfsStandbyMissing
         expr: max(tandemfs_membership_is_standby_missing) > 0
         for: 5m
@@ -73,6 +78,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A read has failed its checksum. The node's log names the inode.
+      - alert: TandemfsDamagedStorage
+        expr: increase(tandemfs_block_server_failed_reads_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A read of the image has failed, so a call may have got EIO. Run tandemfs scrub.
       # It lasts until the node's process ends, which a repair requires.
       - alert: TandemfsDamagedMetadata
         expr: tandemfs_fs_corrupt_pages_total > 0 or tandemfs_volume_quarantine_bytes > 0

@@ -14,6 +14,7 @@ namespace tandemfs {
 namespace {
 
 Counter read_counter("block.server.reads");
+Counter failed_read_counter("block.server.failed_reads");
 Counter durable_write_counter("block.server.durable_writes");
 Counter volatile_write_counter("block.server.volatile_writes");
 Counter lazy_reply_counter("block.server.lazy_replies");
@@ -282,6 +283,7 @@ Task<Result<Bytes>> ServerSession::read(const Operation& operation) {
                                      ? device_.read_uncached(request.offset, request.length)
                                      : device_.read(request.offset, request.length);
   Result<Bytes> data = co_await transfer;
+  failed_read_counter.add(data ? 0 : 1);
   // Checked after the read, so that a fenced node never sees its successor's writes.
   CO_TRY(check_not_fenced(operation.registration));
   co_return report_device_error(std::move(data), request);

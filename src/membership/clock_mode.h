@@ -15,11 +15,14 @@ constexpr std::string_view get_clock_mode_name(ClockMode mode) {
   return mode == ClockMode::kContinuous ? "continuous" : "stoppable";
 }
 
+inline constexpr int kStalledCallLeases = 10;
+
 // How a node confirms its admission, and what its callers wait for.
 struct ClockReport {
   ClockMode declared_mode = ClockMode::kStoppable;
   // Nonzero once a coordinator has let the current admission trust its lease.
-  uint16_t trusts_lease = 0;
+  uint8_t trusts_lease = 0;
+  uint8_t has_stalled_call = 0;  // Nonzero while a call has waited for kStalledCallLeases.
   // The share of about the last second in which a call waited for a ping.
   uint8_t ping_wait_percent = 0;
   // The same for renames between directories, on the mount with the largest share.

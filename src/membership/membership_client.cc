@@ -118,6 +118,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   }
 
   void record_ping_wait(Instant start_time) override { ping_waits_.record_wait(start_time); }
+  void report_oldest_call_age(Duration age) override {
+    has_stalled_call_ = age >= kStalledCallLeases * timing_.lease;
+  }
   void record_serial_section(size_t mount_index, Instant start_time) override {
     serial_sections_.resize(std::max(serial_sections_.size(), mount_index + 1));
     serial_sections_[mount_index].record_wait(start_time);
@@ -283,6 +286,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
             .retained_space = local_retained_space_,
             .clock = {.declared_mode = config_.clock_mode,
                       .trusts_lease = trusted_lease_end_ != Instant::min(),
+                      .has_stalled_call = has_stalled_call_,
                       .ping_wait_percent = ping_waits_.update_percent(),
                       .serial_section_percent = update_serial_section_percent()},
             .machine = config_.machine,
@@ -419,6 +423,7 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   bool replaces_process_ = false;
   bool expects_successor_ = false;
   bool is_rejoining_ = false;
+  bool has_stalled_call_ = false;
   bool keeps_file_locks_ = false;
   std::function<Duration()> get_array_round_trip_ = Duration::max;
   KnownGeometry geometry_;

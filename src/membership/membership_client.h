@@ -71,6 +71,8 @@ class MembershipClient {
   virtual void record_ping_wait(Instant start_time) = 0;
   // The same for a request during which the kernel runs no other rename of that mount.
   virtual void record_serial_section(size_t mount_index, Instant start_time) = 0;
+  // For `status`: the age of the node's oldest call, other than a wait for a file lock or a watch.
+  virtual void report_oldest_call_age(Duration age) = 0;
 
   // Each heartbeat reports the result of `get_round_trip`, for the choice of a replayer. It is
   // that of the node's connection to the block server, or Duration::max() if it has none.

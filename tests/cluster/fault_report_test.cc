@@ -36,6 +36,31 @@ class FaultReportTest : public FaultFixture {
   }
 };
 
+using StalledCallTest = FaultFixture;
+
+TEST_F(StalledCallTest, IsReportedUnlessItWaitsForAFileLock) {
+  start_cluster({.node_count = 2, .lock_server_count = 1, .lease = kShortLease});
+  const auto list_problems = [this] { return query_status()["problems"].dump(); };
+  const Path marker = get_directory() / "locked";
+  Subprocess holder({"flock", get_mount(1) / "lock", "sh", "-c", R"(: >"$0"; exec cat)", marker});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
+  Subprocess waiter({"flock", get_mount(1) / "lock", "true"});
+  ASSERT_TRUE(
+      wait_until([&] { return query_counter("lock-0", "lock.server.file_lock_waits") > 0; }));
+  kill_processes({"block"});
+  const BackgroundCall call = start_write(get_mount(0) / "file");
+  std::string problems;
+  EXPECT_TRUE(wait_until(
+      [&] { return testing::Value(problems = list_problems(), HasSubstr("a call on node 0")); },
+      60s));
+  EXPECT_THAT(problems, testing::Not(HasSubstr("a call on node 1")));
+  start_daemon("block", {"block-server", get_image_path()});
+  EXPECT_EQ(wait_for_result(call, 60s), 0);
+  EXPECT_TRUE(wait_until([&] { return list_problems() == "[]"; }, 60s));
+  EXPECT_EQ(holder.wait_for_exit().exit_code, 0);
+  EXPECT_EQ(waiter.wait_for_exit().exit_code, 0);
+}
+
 TEST_F(FaultReportTest, NodeThatHasLostTheBlockServerIsReportedUntilItRejoins) {
   const Endpoint block_server = read_cluster_config().block_server;
   // The host is this cluster's own, and `cluster up` selects higher ports.

@@ -313,6 +313,7 @@ TEST_F(ScrubDiskTest, ReportsAnUnreadableBlockByPath) {
   EXPECT_EQ(result.exit_code, 1);
   EXPECT_THAT(result.output,
               testing::ContainsRegex("/unreadable\": .* first at offset 20480\n.*: 1 damaged"));
+  EXPECT_GT(query_counter("block", "block.server.failed_reads"), 0);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ tests:
       - {series: tandemfs_membership_lease_expiries_total, values: 3x20}
       - {series: tandemfs_membership_power_fence_failures_total, values: 3x20}
       - {series: tandemfs_fs_data_checksum_errors_total, values: 0x20}
+      - {series: tandemfs_block_server_failed_reads_total, values: 0x20}
       - {series: tandemfs_fs_corrupt_pages_total, values: 0x20}
       - {series: tandemfs_volume_quarantine_bytes, values: 0x20}
       - {series: 'tandemfs_node_is_admitted{job="any", instance="node-0"}', values: 1x20}
@@ -19,6 +20,7 @@ tests:
       - {series: 'tandemfs_fs_rejoins_total{job="any", instance="node-0"}', values: 0x20}
       - {series: 'up{job="any", instance="another-program"}', values: 0x20}
       - {series: tandemfs_block_storage_is_filesystem_full, values: 0x20}
+      - {series: tandemfs_node_oldest_call_age_seconds, values: 3x20}
       - {series: 'node_systemd_unit_state{name="tandemfs-snapshot.service", state="failed"}', values: 0x20}
       - {series: 'node_systemd_unit_state{name="tandemfs-snapshot.service", state="inactive"}', values: 1x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="0.01"}', values: 0+60x20}
@@ -37,11 +39,13 @@ tests:
       - {series: tandemfs_membership_lease_expiries_total, values: 0+1x20}
       - {series: tandemfs_membership_power_fence_failures_total, values: 0+1x20}
       - {series: tandemfs_fs_data_checksum_errors_total, values: 0+1x20}
+      - {series: tandemfs_block_server_failed_reads_total, values: 0+1x20}
       - {series: tandemfs_fs_corrupt_pages_total, values: 1x20}
       - {series: 'tandemfs_node_is_admitted{job="any", instance="node-0"}', values: 0x20}
       - {series: 'up{job="any", instance="node-0"}', values: 1 0x19}
       - {series: 'tandemfs_fs_rejoins_total{job="any", instance="node-0"}', values: 0 stale}
       - {series: tandemfs_block_storage_is_filesystem_full, values: 1x20}
+      - {series: tandemfs_node_oldest_call_age_seconds, values: 0+60x20}
       - {series: 'node_systemd_unit_state{name="tandemfs-snapshot.service", state="failed"}', values: 1x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="0.01"}', values: 0+50x20}
       - {series: 'tandemfs_fs_operation_seconds_bucket{operation="rename",le="1"}', values: 0+60x20}
@@ -51,7 +55,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{labels: '{}', value: 14}]
+        exp_samples: [{labels: '{}', value: 16}]
   - name: a dead daemon raises its alert until it returns
     interval: 1m
     input_series:

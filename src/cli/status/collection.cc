@@ -167,6 +167,7 @@ Json list_problems(const ClusterConfig& config, const std::vector<Reply>& replie
           replies, [](const Reply& reply) { return reply && reply->has_coordinator_lease; })) {
     problems.push_back("no reachable lock server has the coordinator's lease");
   }
+  std::set<uint32_t> stalled_node_ids;
   for (size_t id = 0; id < replies.size(); ++id) {
     const uint64_t instance = view.lock_server_instances[id];
     if (const Status status = replies[id] ? check_server_id(config, id, *replies[id]) : Status();
@@ -180,6 +181,10 @@ Json list_problems(const ClusterConfig& config, const std::vector<Reply>& replie
     }
     for (const MemberReport& member :
          replies[id] ? replies[id]->members : std::vector<MemberReport>()) {
+      if (member.clock.has_stalled_call != 0 && stalled_node_ids.insert(member.node_id).second) {
+        problems.push_back(fmt::format("a call on node {} has waited for {} leases or more",
+                                       member.node_id, kStalledCallLeases));
+      }
       if (member.is_refused != 0) {
         problems.push_back(
             fmt::format("node {} at {} is mounted and is refused; its log has the cause",

@@ -428,6 +428,10 @@ class ClusterFileSystem final : public FileSystem {
     node_.membership->record_serial_section(mount_index, start_time);
   }
 
+  void report_oldest_call_age(Duration age) override {
+    node_.membership->report_oldest_call_age(age);
+  }
+
   bool is_stalled() const override {
     return supervisor_.find_session() == nullptr || !node_.membership->has_lease();
   }

@@ -181,8 +181,9 @@ class FileSystem {
   virtual Instant get_next_listing_time(InodeId directory) const = 0;
   virtual Task<Result<VolumeStatistics>> get_statistics() = 0;
 
-  // See MembershipClient::record_serial_section.
+  // See the functions of MembershipClient with these names.
   virtual void record_serial_section(size_t mount_index, Instant start_time) = 0;
+  virtual void report_oldest_call_age(Duration age) = 0;
 
   // Whether the node has no session or no lease, so that operations wait.
   virtual bool is_stalled() const = 0;

@@ -249,6 +249,10 @@ void SessionSupervisor::start_membership_client() {
     }
     node_.membership->track_identity(inherited_identity_,
                                      std::bind_front(&RestartRecorder::record_identity, recorder));
+    if (node_.has_rejoined && !inherited_identity_) {
+      // `status` then reports the node until it is admitted.
+      node_.membership->abandon("its process has been replaced", /*holds_file_locks=*/false);
+    }
   }
 }
 

@@ -68,6 +68,19 @@ void Request::record_change(const JournaledChange& change) const {
   }
 }
 
+Duration RequestTable::measure_oldest_request_age() {
+  const Instant now = get_time();
+  Instant oldest_time = now;
+  const auto sample_request = [&](Request& request) {
+    request.first_sample_time =
+        request.interruption != nullptr ? Instant::max() : std::min(request.first_sample_time, now);
+    oldest_time = std::min(oldest_time, request.first_sample_time);
+  };
+  std::ranges::for_each(unindexed_requests_, sample_request);
+  std::ranges::for_each(indexed_requests_, sample_request);
+  return now - oldest_time;
+}
+
 void RequestTable::interrupt_request(uint64_t request_id) {
   unindexed_requests_.clear_and_dispose(
       [this](Request* request) { indexed_requests_.insert(*request); });

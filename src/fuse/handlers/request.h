@@ -83,6 +83,8 @@ class Request : public ListHook,
   bool is_committed = false;  // The node's previous process has made its change durable.
   bool is_interrupted = false;
   TaskScope* interruption = nullptr;  // If set, INTERRUPT closes this scope.
+  // Of the first RequestTable::measure_oldest_request_age since its last interruptible wait.
+  Instant first_sample_time = Instant::max();
 
  private:
   bool send_reply(int error, ByteSpan body);
@@ -104,6 +106,9 @@ class RequestTable : boost::noncopyable {
   void attach_to_device(int device) { device_ = device; }
   // Handles INTERRUPT, which can follow the reply.
   void interrupt_request(uint64_t request_id);
+  // Call it periodically: an age counts from the first call that finds the request. Omits the
+  // interruptible requests, which wait for other programs.
+  Duration measure_oldest_request_age();
 
  private:
   friend class Request;

@@ -6,6 +6,7 @@
 #include <list>
 #include <ranges>
 
+#include "base/gauge.h"
 #include "fs/coherence/file_locks.h"
 #include "fuse/locks/lock_holder_monitor.h"
 #include "fuse/mount/kernel_probes.h"
@@ -18,6 +19,9 @@ namespace {
 
 // Covers a caller's wakeup and next request, or a round trip to a lock server on a fast network.
 constexpr Duration kSpareCpuPollingDuration = std::chrono::microseconds(150);
+
+constexpr Duration kCallAgeSampleInterval = std::chrono::seconds(1);
+Gauge call_age_gauge("node.oldest_call_age_seconds");
 
 // `umount --force` aborts the connection before it removes the mount.
 constexpr Duration kForcedUnmountTimeout = std::chrono::seconds(1);
@@ -152,6 +156,8 @@ class NodeProcess {
       };
       spdlog::info("node {} is mounted on {}", node_id,
                    fmt::join(sessions_ | std::views::transform(get_path), ", "));
+      TaskScope sampling_scope;
+      sampling_scope.spawn(sample_call_ages(*file_system));
       status = (co_await stoppable_.run(serve_until_unmounted())).value_or(Status());
     } else if (link_.has_unmounted_connection()) {
       status = {};
@@ -261,6 +267,18 @@ class NodeProcess {
   Task<> stop_on_notifier_exit(Notifier& notifier) {
     spdlog::error("{}", (co_await notifier.receive_completions(loop_)).to_string());
     std::_Exit(EXIT_FAILURE);
+  }
+
+  // Shows each fault that makes a call wait, whatever its cause.
+  Task<> sample_call_ages(FileSystem& file_system) {
+    for (;; co_await sleep_for(kCallAgeSampleInterval)) {
+      Duration age{};
+      for (FuseSession& session : sessions_) {
+        age = std::max(age, session.get_context().requests.measure_oldest_request_age());
+      }
+      call_age_gauge.set(duration_cast<std::chrono::seconds>(age).count());
+      file_system.report_oldest_call_age(age);
+    }
   }
 
   Task<> stop_on_signal() {
