@@ -128,6 +128,7 @@ TEST(DelayedViewRecordTest, NodeOfTheCurrentBootDoesNotRefuseTheImage) {
     cluster.network.heal(TestCluster::get_server_host(0), array_host);
     cluster.network.heal(TestCluster::get_server_host(2), array_host);
     ASSERT_TRUE(cluster.run_until([&] { return cluster.get_node(0).has_lease(); }, 20s));
+    cluster.run_for(250ms);  // The node's next heartbeat has a version of the new boot.
     cluster.network.heal_all();
     cluster.run_for(500ms);
     // This hides the admission, which would end a refusal.
