@@ -310,6 +310,9 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
     if (reply.join_count != identity_.join_count) {
       return;
     }
+    if (reply.outcome == HeartbeatOutcome::kLeaseGranted || reply.is_later_than_others != 0) {
+      update_slow_round_trip(reply);
+    }
     if (reply.outcome == HeartbeatOutcome::kLeaseGranted) {
       accept_lease(reply);
     } else if (reply.outcome == HeartbeatOutcome::kLeft && state_ == PeerState::kLeaving) {
@@ -342,7 +345,6 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
                 ? Instant::max()
                 : std::max(trusted_lease_end_, start_time + apply_drift_margin(timing_.lease));
       }
-      update_slow_round_trip(reply, get_time() - send_time);
       total_retained_space_ = reply.retained_space;
       if (reply.durable_record > durable_record_) {
         durable_record_ = reply.durable_record;
@@ -355,11 +357,12 @@ class MembershipClientImpl final : public MembershipClient, ServerLink::Owner {
   }
 
   // A short round trip to any lock server shows that the delay is not on this node's side.
-  void update_slow_round_trip(const HeartbeatReply& reply, Duration round_trip) {
+  void update_slow_round_trip(const HeartbeatReply& reply) {
+    const Duration round_trip = get_time() - Instant(Duration(reply.send_time_ns));
     slow_round_trip_ = reply.is_later_than_others != 0
                            ? std::min(round_trip, get_shortest_round_trip())
                            : Duration::zero();
-    slow_link_end_ = get_time() + timing_.peer_timeout;
+    slow_link_end_ = get_time() + timing_.lease;
   }
 
   void fail_join(const Error& error) {

@@ -95,7 +95,8 @@ uint32_t PeerTable::count_responsive_nodes() {
   const Duration oldest_time = get_listening_time() - timing_.recent_heartbeat_age;
   return static_cast<uint32_t>(std::ranges::count_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.is_node() && peer.heartbeat_time > oldest_time && !peer.is_heartbeat_overdue;
+    return peer.is_node() && peer.heartbeat_time > oldest_time && !peer.is_heartbeat_overdue &&
+           peer.get_sustained_round_trip() < timing_.long_round_trip;
   }));
 }
 
@@ -170,8 +171,9 @@ void PeerTable::send_reply(Peer& peer, HeartbeatReply reply) {
   reply.sequence = peer.heartbeat.sequence;
   reply.send_time_ns = peer.heartbeat.send_time_ns;
   reply.join_count = peer.heartbeat.join_count;
-  reply.is_later_than_others =
-      reply.outcome == HeartbeatOutcome::kLeaseGranted && is_later_than_other_members(peer) ? 1 : 0;
+  const bool is_for_member = reply.outcome == HeartbeatOutcome::kLeaseGranted ||
+                             reply.outcome == HeartbeatOutcome::kOverdue;
+  reply.is_later_than_others = is_for_member && is_later_than_other_members(peer) ? 1 : 0;
   send_membership_message(*peer.stream, MembershipMessage::kHeartbeatReply, reply);
 }
 

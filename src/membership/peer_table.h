@@ -49,6 +49,10 @@ struct Peer {
   // Heartbeats that the coordinator has since received from another process with this peer's id.
   uint32_t conflict_count = 0;
 
+  // At most each of the last two round trips, so a single pause or delay does not raise it.
+  Duration get_sustained_round_trip() const {
+    return std::min(heartbeat_gap, Duration(heartbeat.previous_round_trip_ns));
+  }
   bool is_node_of_any_incarnation() const { return is_compatible && heartbeat.is_from_node(); }
   bool is_node() const { return is_node_of_any_incarnation() && !has_other_incarnation; }
   bool is_lock_server() const { return is_compatible && !heartbeat.is_from_node(); }

@@ -70,10 +70,8 @@ bool SlownessMonitor::is_reported_slow(Duration min_round_trip) {
     // A report lasts until the next is due. A node waits peer_timeout for a slow server's reply.
     if (peer.is_node() &&
         peers_.has_heartbeat_within(peer, timing_.peer_timeout + timing_.heartbeat_interval)) {
-      const Duration round_trip =
-          std::min(peer.heartbeat_gap, Duration(peer.heartbeat.previous_round_trip_ns));
       const bool is_slow = (peer.heartbeat.slow_server_mask & get_server_bit(server_id_)) != 0 &&
-                           round_trip >= min_round_trip;
+                           peer.get_sustained_round_trip() >= min_round_trip;
       balance += is_slow ? 1 : -1;
     }
   }

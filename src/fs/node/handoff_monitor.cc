@@ -24,9 +24,7 @@ struct HandoffTiming {
   Duration idle_interval = lease / 20;
   Duration sample_interval = lease / 100;
   Duration slow_step = lease / 20;
-  Duration long_stall = lease / 8;
-  // A shorter one only makes the node return its exclusive locks. It could not connect again.
-  Duration long_round_trip = MembershipTiming{lease}.long_round_trip;
+  Duration long_step = lease / 8;
   // Below both limits, so that a node survives any single pause within its lease.
   Duration max_sample_time = lease / 2;
   // These leave time for the abandonment to arrive, and for the replay, within 1.5 leases.
@@ -55,7 +53,7 @@ Task<Error> wait_for_slow_handoffs(LockClient& locks, const MembershipClient& me
         round_trip < timing.slow_step ? Duration() : (was_link_slow ? interval : round_trip);
     const Duration lost_time = std::min(std::max(stall, link_time), timing.max_sample_time);
     const bool is_step_slow = std::max(stall, round_trip) >= timing.slow_step;
-    const bool is_step_long = stall >= timing.long_stall || round_trip >= timing.long_round_trip;
+    const bool is_step_long = std::max(stall, round_trip) >= timing.long_step;
     const LockDemand demand = locks.sample_demand();
 
     if (is_step_long) {
@@ -66,7 +64,8 @@ Task<Error> wait_for_slow_handoffs(LockClient& locks, const MembershipClient& me
       sequence_time += std::exchange(pending_time, {});
     }
     if (!is_step_long) {
-      const Duration decay = kDecayFactor * interval;
+      // The round trip of a saturated link varies.
+      const Duration decay = link_time > Duration() ? Duration() : kDecayFactor * interval;
       pending_time = {};
       sequence_time -= std::min(sequence_time, decay);
     }
