@@ -25,5 +25,8 @@
 | 1,000 threads of batches: the node's peak | 729 MiB | 174 MiB |
 | Its puts in 20 s | 165,000 | 313,000 |
 
+The original case of the block server did not repeat on those four cores: it took about 290 MiB before and after. In a one-off run over loopback, 16 clients each sent 48 MiB of writes and then 64 MiB of reads
+to the threaded server, which held each durable reply for 2.5 s. They waited for buffers 472 times, none reached its timeout of 1 s, and all data was right.
+
 **Cost.** A connection within 512 KiB touches no shared state. Beyond its share, a node's own pings wait behind its requests, and with them its path walks in the clock mode `stoppable`.
 The server's sum is 256 MiB plus 512 KiB or one request for each connection, so it still grows by about 1 MiB for each connection that writes large files.
