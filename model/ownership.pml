@@ -101,7 +101,7 @@ end_idle:
 #ifndef MUTATE_IGNORE_WRITER_AT_START
     if
     :: (record.token == 0 || record.host == host) && writer_token != 0 && writer_host != host &&
-       MAY_WRITE -> restore_writer()
+       writer_token == claim && MAY_WRITE -> restore_writer()
     :: else
     fi;
 #endif

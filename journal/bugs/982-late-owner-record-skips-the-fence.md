@@ -14,6 +14,8 @@
 | Restoring the owner's token too, so that it carries on | The model found that this revives an owner that an earlier release has deposed |
 | The record in the claim sector | A contender that had lost would be named as the owner, and both would fail |
 
+**A bug of the fix.** Another tester let 502501e2 take over from a crashed owner, and stop cleanly. The copy was then stale, and the next start restored it and fenced a host without need. A start now restores the copy only if the claim token is still that owner's.
+
 **Cost.** One more write for each start and stop. An owner of 502501e2 writes no copy, so the bug remains while one host runs that release. A `take-over` that is killed before it ends must be repeated.
 
 **Tests.** `VolumeOwnershipTest.LateContender*` and `DisplacedOwner*`. `model/ownership.pml` now has a fence command, and finds a counterexample without either of the two checks.

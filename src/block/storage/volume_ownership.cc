@@ -100,8 +100,11 @@ Result<std::unique_ptr<VolumeOwnership>> VolumeOwnership::acquire(
   }
   const OwnerRecord local = OwnerRecord::create_local(image);
   const uint64_t claim_token_offset = TRY(find_claim_token_offset(image));
-  previous_record = TRY(restore_displaced_writer(
-      image, *previous_record, TRY(read_writer_record(image, claim_token_offset)), local));
+  // A later claim is that of an earlier release, which has replaced the writer and left its copy.
+  if (const OwnerRecord writer = TRY(read_writer_record(image, claim_token_offset));
+      writer.token == TRY(read_sector_struct<uint64_t>(image, claim_token_offset))) {
+    previous_record = TRY(restore_displaced_writer(image, *previous_record, writer, local));
+  }
   bool is_fenced = false;
   if (policy == ForeignOwnerPolicy::kTakeOver &&
       classify_owner(*previous_record, local) == OwnerStatus::kForeign) {

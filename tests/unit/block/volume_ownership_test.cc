@@ -152,8 +152,11 @@ TEST_F(VolumeOwnershipTest, LateContenderRestoresTheRecordOfTheOwnerThatItHasDis
 TEST_F(VolumeOwnershipTest, DisplacedOwnerIsFencedBeforeAnyOtherHostServes) {
   for (const OwnerState state : {OwnerState::kAcquiring, OwnerState::kReleased}) {
     write_record(create_record(state, [](OwnerRecord&) {}));
-    require_value(write_sector_struct(image, kClaimTokenOffset + kWriterRecordDistance,
-                                      create_foreign_record(), Durability::kDurable));
+    const OwnerRecord writer = create_foreign_record();
+    require_value(
+        write_sector_struct(image, kClaimTokenOffset, writer.token, Durability::kDurable));
+    require_value(write_sector_struct(image, kClaimTokenOffset + kWriterRecordDistance, writer,
+                                      Durability::kDurable));
     EXPECT_EQ(get_error_code(VolumeOwnership::acquire(image)), EBUSY);
     int fence_count = 0;
     const auto ownership =
@@ -164,6 +167,15 @@ TEST_F(VolumeOwnershipTest, DisplacedOwnerIsFencedBeforeAnyOtherHostServes) {
     EXPECT_TRUE(ownership);
     EXPECT_EQ(fence_count, 1);
   }
+}
+
+TEST_F(VolumeOwnershipTest, WriterThatAnEarlierReleaseHasReplacedIsNotRestored) {
+  require_value(write_sector_struct(image, kClaimTokenOffset + kWriterRecordDistance,
+                                    create_foreign_record(), Durability::kDurable));
+  const OwnerRecord record = create_record(OwnerState::kReleased, [](OwnerRecord&) {});
+  require_value(write_sector_struct(image, kClaimTokenOffset, record.token, Durability::kDurable));
+  write_record(record);
+  EXPECT_TRUE(VolumeOwnership::acquire(image));
 }
 
 TEST_F(VolumeOwnershipTest, ReleaseKeepsTheRecordOfATakeover) {
