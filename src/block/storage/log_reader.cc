@@ -193,6 +193,15 @@ Status visit_batch(const WriteBatch& batch, uint64_t position, const LogReader::
   return status;
 }
 
+// The group's checksum is valid, so this is no damage, and a salvage would lose its writes.
+tl::unexpected<Error> make_image_size_error(const File& image) {
+  return make_error(
+      ENXIO,
+      fmt::format("{} has {} bytes, and its intent log has writes beyond them; the volume was "
+                  "growing, so rescan the device on this host, or extend the copy",
+                  image.get_path().string(), image.get_size()));
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_log_damage_error(const File& log, std::string_view damage) {
@@ -471,7 +480,8 @@ Status LogReader::visit_group(uint64_t position, ByteSpan group, const ImageStam
       const Result<WriteBatch> batch = WriteBatch::decode(
           bytes ? bytes->first(length) : ByteSpan(), record->image_offset, header_.image_bytes);
       if (!batch) {
-        return make_corruption_error(position);
+        return batch.error().code == ENOSPC ? make_image_size_error(*image_)
+                                            : make_corruption_error(position);
       }
       TRY(visit_batch(*batch, position + (bytes->data() - group.data()), visit));
       continue;
@@ -479,10 +489,12 @@ Status LogReader::visit_group(uint64_t position, ByteSpan group, const ImageStam
     const bool is_revocation = (record->length & kRevocationFlag) != 0;
     record->length &= ~kRevocationFlag;
     const auto data = reader.read_bytes(is_revocation ? 0 : record->length);
-    if (!data || (record->image_offset | record->length) % kSectorBytes != 0 ||
-        record->image_offset > header_.image_bytes ||
-        record->length > header_.image_bytes - record->image_offset) {
+    if (!data || (record->image_offset | record->length) % kSectorBytes != 0) {
       return make_corruption_error(position);
+    }
+    if (record->image_offset > header_.image_bytes ||
+        record->length > header_.image_bytes - record->image_offset) {
+      return make_image_size_error(*image_);
     }
     TRY(visit(*record, *data, position + (data->data() - group.data())));
   }
@@ -533,7 +545,13 @@ Result<uint64_t> LogReader::scan_records(const RawVisitor& visit) const {
 }
 
 tl::unexpected<Error> LogReader::make_corruption_error(uint64_t position) const {
-  return make_log_damage_error(*log_, fmt::format("is corrupt at position {}", position));
+  const std::lock_guard lock(unreadable_range_->mutex);
+  return make_log_damage_error(
+      *log_, unreadable_range_->end == 0
+                 ? fmt::format("is corrupt at position {}", position)
+                 : fmt::format("is corrupt or unreadable at position {}. Repair the path to the "
+                               "disk and try again. If the read errors last",
+                               position));
 }
 
 }  // namespace tandemfs

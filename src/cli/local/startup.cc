@@ -12,7 +12,9 @@
 #include "cli/local/shutdown.h"
 #include "cli/units.h"
 #include "fuse/process/node_privileges.h"
+#include "journal/superblock_io.h"
 #include "lock/status.h"
+#include "membership/view_record.h"
 
 namespace tandemfs {
 namespace {
@@ -40,6 +42,9 @@ class ClusterStarter {
 
   Task<Status> start_all_processes() {
     CO_TRY(co_await start_role(Role::kBlockServer, 1));
+    if (const auto lease = co_await run_with_timeout(read_recorded_lease(), kProbeTimeout)) {
+      max_lease_ = std::max(max_lease_, lease->value_or(Duration::zero()));
+    }
     CO_TRY(co_await start_role(Role::kLockServer, settings_.cluster.lock_servers.size()));
     // Not an error after the timeout, since the block server may be paused on purpose.
     co_await run_with_timeout(wait_for_lock_server_admissions(), kAdmissionTimeout);
@@ -67,7 +72,7 @@ class ClusterStarter {
 
   // Polls, so that a process which is still exiting is restarted once it is dead.
   Task<Status> start_role(Role role, uint32_t count) {
-    const Duration timeout = kStartTimeout + 3 * settings_.cluster.lease;
+    const Duration timeout = kStartTimeout + 3 * max_lease_;
     const Instant deadline = get_time() + timeout;
     for (Instant query_time = get_time() + kProbeTimeout;;) {
       CO_TRY(require_live_children());
@@ -85,6 +90,16 @@ class ClusterStarter {
       }
       co_await sleep_for(kProcessPollInterval);
     }
+  }
+
+  // Of the volume's previous cluster. Its end precedes the first admission.
+  Task<Result<Duration>> read_recorded_lease() {
+    const auto device = CO_TRY(co_await BlockClient::connect_to_owner(
+        network_, settings_.cluster.list_block_servers(), kProbeTimeout));
+    const uint64_t volume_id = CO_TRY(co_await read_superblock(*device)).volume_id;
+    const Bytes block = CO_TRY(co_await device->read(kViewRecordOffset, kBlockBytes));
+    co_return Duration(
+        decode_view_record(block, volume_id).value_or(ViewRecord()).settings.lease_ns);
   }
 
   Task<Status> require_accepted_image() {
@@ -222,6 +237,7 @@ class ClusterStarter {
   Network& network_;
   const ClusterDirectory& directory_;
   const Settings& settings_;
+  Duration max_lease_ = settings_.cluster.lease;
   std::map<ProcessId, Child> children_;
 };
 

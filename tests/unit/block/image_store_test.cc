@@ -349,6 +349,25 @@ TEST_F(ImageStoreTest, UnreadableBlocksOfTheLogAtOneLocationCountAsDamage) {
   EXPECT_EQ(get_error_code(replay({last_group_offset, last_slot_offset})), EIO);
 }
 
+// Bug 983. The owner has grown the volume, and this host has not rescanned the device.
+TEST_F(ImageStoreTest, LogWithWritesBeyondTheDeviceIsNotCalledCorrupt) {
+  constexpr LogArea kArea{kImageBytes, kMinLogBytes, kMinLogBytes, 1};
+  constexpr uint64_t kOldBytes = kImageBytes + kMinLogBytes;
+  LossyFile device(disk, "device", Bytes(kOldBytes + kBlockBytes));
+  const auto area = open_log_area_file(device, kArea);
+  const auto writer = require_value(LogWriter::create(*area, device, /*pads_first_lap=*/false));
+  const Bytes block(kBlockBytes, 1);
+  ASSERT_TRUE(writer->try_append(std::array{LogWriter::Record{kOldBytes, block}}));
+  ASSERT_TRUE(writer->commit());
+
+  Bytes content = device.get_visible_content();
+  content.resize(kOldBytes);
+  LossyFile small_device(disk, "device", std::move(content));
+  const Status status = replay_log(*open_log_area_file(small_device, kArea), small_device);
+  ASSERT_EQ(get_error_code(status), ENXIO);
+  EXPECT_NE(status.error().message.find("rescan"), std::string::npos);
+}
+
 TEST_F(ImageStoreTest, SharedLogIsCheckpointedBeforeAnotherOne) {
   LossyFile device(disk, "device", Bytes(kImageBytes + kMinLogBytes));
   const auto area = open_log_area_file(device, {kImageBytes, kMinLogBytes, kMinLogBytes, 1});
