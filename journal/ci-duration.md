@@ -48,7 +48,7 @@ The same runs showed four faults of the tests themselves:
 | --- | --- | --- |
 | `ctest` of the stage `mail` ended in an endless `include` | `scripts/build --tests` configured again on each call. While CMake 3.25 configures, a test program's include file includes itself, and another stage's `ctest` read it | It configures only to switch the tests on, and lists the tests under its lock |
 | `CachedPathTest` and `DirectoryCacheTest` never got a directory cached in a guest | One thread did not reach 12 lookups in 250 ms. Reproduced with a guest on half a core. Fewer guests at a time were no cure | After a failed attempt, the set-up adds up to 32 threads |
-| `CountBudgetTest` counted 28.54 requests, against 28.5 | Cached entries are renewed every 2 s, so a slower run has more renewals for each delivery | The allowance for background work applies to each 2 s. A run of up to 2 s has the old limits |
+| `CountBudgetTest` counted 28.54 requests, against 28.5 | Cached entries are renewed every 2 s, so a slower run has more renewals for each delivery | The allowance for background work applies to each 2 s. A run of up to 2 s has the old limits. A second reader found that this hid one more request in a run of 4 s, so the allowance stays below 1 |
 | `SpaceTest.LastCloseStartsTheEvictionOfAnUnlinkedFile` took 1.2 s for each file, against 0.44 | It inferred the cause of an eviction from its duration. Since shortages evict for themselves, its writes no longer needed the eviction that it was to test. Six runs at once on two cores took at most 0.3 s for a file, so the 1.2 s remain unexplained | It causes no shortage, waits for the space, and reads a counter of the evictions that a close started |
 
 `check-thin-discard` now gives up after 400 s instead of 90.

@@ -13,8 +13,9 @@ constexpr int kCreateFlags = O_WRONLY | O_CREAT | O_EXCL;
 // For checkpoints, reservations, bucket splits, and the pings of an idle connection.
 constexpr double kBackgroundAllowance = 0.5;
 // Timers start that work, and the lookups that renew cached entries. A slow machine gets the
-// allowance for each such interval.
+// allowance for each such interval, but never enough for one more event in each delivery.
 constexpr std::chrono::duration<double> kBackgroundInterval(2);
+constexpr double kMaxIntervalCount = 1.98;
 // CallerFilter inspects each thread once a second.
 constexpr double kProcfsReadCount = 0.01;
 // A create's permission check pings on a kernel whose compiler has inlined lookup_open.
@@ -61,7 +62,8 @@ class CountBudgetTest : public ClusterTest {
       const double count = static_cast<double>(total) / kDeliveryCount;
       fmt::print("{}: {:.2f}\n", limit.counter, count);
       const double interval_count =
-          std::max(1.0, (std::chrono::steady_clock::now() - start_time) / kBackgroundInterval);
+          std::clamp((std::chrono::steady_clock::now() - start_time) / kBackgroundInterval, 1.0,
+                     kMaxIntervalCount);
       EXPECT_LE(count, limit.count_per_delivery + kBackgroundAllowance * interval_count)
           << limit.counter;
       EXPECT_TRUE(total != 0 || limit.count_per_delivery == 0) << limit.counter << " is 0";

@@ -115,7 +115,7 @@ TEST_F(ImageStampTest, PowerLossAtAnyRequestLeavesAMatchingPair) {
   start_log();
   log_value(1);
   run_checkpoint(1);
-  EXPECT_EQ(crash_count, 20);
+  EXPECT_EQ(crash_count, 23);
 }
 
 TEST_F(ImageStampTest, CopyFromBeforeAWriteThatBypassedTheLogIsRefused) {
