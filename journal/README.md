@@ -74,12 +74,14 @@ Start with [where the time goes](where-the-time-goes.md) for speed, and with [re
 - [Fencing the block server's old host](host-fencing.md)
 - [High-water marks and incarnations](high-water-marks.md)
 - [A standby block server](standby.md)
+- [A standby and an owner that has half failed](standby-partial-faults.md)
 - [What the block server waits for](commit-stages.md)
 
 ## Failures and recovery
 
 - [One order of fitness for coordinators and replayers](fitness.md)
 - [File locks across a silence, a crash and a reload](file-lock-survival.md)
+- [A node that is too slow to return its locks](slow-handoffs.md)
 - [Membership: timing and decisions](membership.md)
 - [Recovery: the argument](recovery.md)
 - [Quarantine of pages that replay cannot write](quarantine.md)

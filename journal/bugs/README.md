@@ -9,33 +9,18 @@ and [verdict-review.md](verdict-review.md) that of the cases that became [limits
 
 Each open bug has a line in the [README](../../README.md#known-issues) and an expected failure (`tests/known_bugs/known_bug.h`), which `ctest` reports as skipped when the bug shows.
 
-- 481: [A node behind a very slow link stalls others for more than 3 s](481-very-slow-link-stalls-others.md)
+- 481: [A node behind a very slow link stalls others for more than 3 s (partly open)](481-very-slow-link-stalls-others.md)
 - 627: [An outage of over 2 minutes makes Dovecot reuse UIDs](627-long-outage-reuses-uids.md)
-- 634: [The block server's and a node's memory grow with the number of callers](634-memory-grows-with-callers.md)
-- 707: [A paused node loses an open, unlinked file across a restart of all lock servers](707-paused-node-loses-unlinked-file.md)
 - 715: [A lock was lost for another range of its file, or for a collision of hashes](715-inexact-record-loses-lock.md)
-- 716: [A process that may have lost a lock gets EIO until it exits](716-bystander-of-a-lost-lock-gets-eio.md)
 - 721: [A write of many segments was torn, and other appends could land inside a long one](721-split-writes.md)
-- 725: [The node's helper threads need its mount, and keep it busy](725-helpers-need-the-mount.md)
 - 729: [A directory's times after a clock that was ahead (partly fixed)](729-directory-times-after-a-wrong-clock.md)
 - 731: [Three results that ext4 would not give](731-differences-from-ext4.md)
 - 738: [One unwritable block, or full thin storage, stalls all nodes](738-unwritable-storage-stalls-all-nodes.md)
-- 740: [A starved node keeps its lease and stalls others](740-starved-node-stalls-others.md)
-- 741: [A failover with a dead node stalls for more than 3 s](741-failover-with-a-dead-node.md)
-- 743: [The standby does not replace an owner that has half failed](743-standby-keeps-a-half-failed-owner.md)
-- 744: [A standby whose device rejects writes fences the owner](744-standby-with-an-unwritable-device.md)
-- 745: [An owner that stops cleanly is fenced if its final sync is slow](745-slowly-stopping-owner-is-fenced.md)
-- 746: [The power fence turns off a healthy node of an older protocol](746-power-fence-during-an-upgrade.md)
 - 747: [Two faults of lock servers or their links make callers wait without bound](747-calls-wait-for-lock-servers.md)
 - 748: [A listing blocks changes of its directory](748-listing-blocks-changes.md)
-- 749: [A node with many open files or known directories is slow after a restart or rejoin](749-slow-node-after-a-restart.md)
-- 761: [`snapshot create` needs a fast reflink and much free space](761-snapshot-needs-time-and-space.md)
-- 765: [`open(O_CREAT)` followed a removed symbolic link, or gave ESTALE](765-restarted-create.md)
+- 761: [`snapshot create` failed on a fragmented image, and needs much free space (open in part)](761-snapshot-needs-time-and-space.md)
 - 766: [A truncation returned while another kernel had the old size](766-truncation-misses-busy-kernel.md)
-- 800: [A walk can wait for tens of seconds in a directory that never stops moving](800-walk-starves-in-a-moving-directory.md)
 - 886: [After a writer's crash, a stat of a very large directory stalls for more than 3 s](886-stat-scans-after-a-crash.md)
-- 887: [The stall after a restart of the block server grows with the nodes](887-restart-stall-grows-with-the-nodes.md)
-- 888: [On slow links, the replay after a restart of the block server never ends](888-replay-never-ends-on-slow-links.md)
 
 ## Fixed, refused or settled as a limit
 
@@ -324,6 +309,7 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 631 | [A rejoin lost uncontended locks if there were many](631-rejoin-loses-uncontended-locks.md) |
 | 632 | [A mass removal stalls other nodes' creates in that directory](632-mass-removal-stalls-others.md) |
 | 633 | [Some removals starve after each node has polled the directory](633-removals-starve.md) |
+| 634 | [The block server's and a node's memory grew with the number of callers](634-memory-grows-with-callers.md) |
 | 635 | [A journal of an odd number of blocks made its node fence itself](635-odd-journal-size.md) |
 | 636 | [A user's writes into preallocated space fail at root's reserve](636-reserve-fails-preallocated-writes.md) |
 | 637 | [One cut link to the coordinator fences a healthy node](637-one-cut-link-fences-a-node.md) |
@@ -350,16 +336,31 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 658 | [The watch of a removed directory stays silent](658-watch-of-removed-directory.md) |
 | 659 | [With system call auditing, two nodes won one `O_EXCL` name](659-lost-create-with-auditing.md) |
 | 660 | [An exchange was applied twice, and a coalesced rename ignored its expected target](660-exchange-applied-twice.md) |
+| 662 | [A shutdown could log out of iSCSI before the block server had stopped](662-units-and-iscsi.md) |
 | 665 | [Four calls do not end the buffering of a file](665-calls-that-keep-buffering.md) |
+| 707 | [A paused node lost an open, unlinked file across a restart of all lock servers](707-paused-node-loses-unlinked-file.md) |
 | 710 | [`rmdir`, or a rename onto a directory, gave EBUSY](710-racing-removal-gives-ebusy.md) |
 | 711 | [A restarted rename could fail for an outdated ancestry](711-restarted-rename-fails-for-outdated-ancestry.md) |
 | 712 | [A crash of the node's process failed the writes beyond 32 MiB](712-crash-fails-large-writes.md) |
 | 713 | [Listings beyond 16 MiB gave EIO after a crash if `/tmp` was full](713-listing-with-full-temporary-directory.md) |
 | 714 | [A crash, a forced reload or a short pause killed lock holders](714-node-fault-kills-lock-holders.md) |
+| 716 | [After a new mount, a process that had not held a lock got EIO until it exited](716-bystander-of-a-lost-lock-gets-eio.md) |
+| 725 | [The node's helper threads needed a path to its mount, and kept it busy](725-helpers-need-the-mount.md) |
 | 726 | [The unlink of an open file needed space](726-unlink-of-an-open-file-needs-space.md) |
 | 733 | [Behind a lost chunk header, a repair took file data for metadata](733-repair-accepts-forged-pages.md) |
 | 737 | [One damaged page stopped the recovery of a whole journal](737-unreplayable-page-stops-recovery.md) |
+| 740 | [A starved node kept its lease and stalled others](740-starved-node-stalls-others.md) |
+| 741 | [A failover with a dead node stalled for more than 3 s](741-failover-with-a-dead-node.md) |
+| 743 | [The standby did not replace an owner that had half failed](743-standby-keeps-a-half-failed-owner.md) |
+| 744 | [A standby whose device rejects writes fenced the owner](744-standby-with-an-unwritable-device.md) |
+| 745 | [An owner that stopped cleanly was fenced if its final sync was slow](745-slowly-stopping-owner-is-fenced.md) |
+| 746 | [The power fence turned off a healthy node of an older protocol](746-power-fence-during-an-upgrade.md) |
+| 749 | [A node with many open files was slow after a restart](749-slow-node-after-a-restart.md) |
 | 760 | [`reload` exited with 0 for a wrong key or address](760-reload-with-wrong-key.md) |
+| 765 | [`open(O_CREAT)` followed a removed symbolic link, or gave ESTALE](765-restarted-create.md) |
+| 771 | [A failed thread start ended the notifier, and a delayed read refused a current image](771-failed-thread-start-and-false-refusal.md) |
+| 773 | [Two leads about the fence of a host](773-reservation-leads.md) |
+| 800 | [A walk could wait for tens of seconds in a directory that never stops moving](800-walk-starves-in-a-moving-directory.md) |
 | 801 | [A rename succeeded and changed nothing](801-rename-succeeds-without-effect.md) |
 | 810 | [A live node that heard no server counted as ended](810-live-node-counts-as-ended.md) |
 | 811 | [A node behind a firewall that sends TCP resets counted as ended](811-reset-connections-count-as-an-exit.md) |
@@ -374,6 +375,8 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 855 | [A user's extent nodes could use up root's reserve](855-extent-nodes-exhaust-the-reserve.md) |
 | 860 | [Results that differed from those of ext4, and were not listed](860-small-differences-from-ext4.md) |
 | 885 | [A burst of puts into a new directory stalls for many seconds](885-put-burst-holds-the-root.md) |
+| 887 | [The stall after a restart of the block server grew with the nodes](887-restart-stall-grows-with-the-nodes.md) |
+| 888 | [On slow links, the replay after a restart of the block server never ended](888-replay-never-ends-on-slow-links.md) |
 | 910 | [The role of coordinator alternated when all processes lacked CPU time](910-coordinators-alternate-on-a-starved-host.md) |
 | 911 | [The manual's commands for a standby stalled the cluster for 90 s](911-standby-setup-stalls-for-90-s.md) |
 | 912 | [A starved lock server could keep its shards for over 3 s](912-starved-server-stays-by-luck.md) |
@@ -382,6 +385,33 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 922 | [One unreadable block of the log area stopped the volume](922-unreadable-log-block-stops-the-volume.md) |
 | 923 | [An interrupted repair forgot that a log area had been erased](923-interrupted-repair-forgets-an-erased-log.md) |
 | 924 | [A detached log undid the writes of the previous release](924-detached-log-undoes-writes-of-the-previous-release.md) |
+| 925 | [A moved lock server inherited a restored copy's mark](925-moved-lock-server-inherits-a-copys-mark.md) |
+| 926 | [A full thin pool ended the block server, and the standby fenced its host](926-full-thin-pool-ends-the-block-server.md) |
+| 927 | [A late claim token restored an earlier stamp, and a message was lost](927-late-claim-reverts-the-stamp.md) |
+| 928 | [An interrupted replay left an earlier view record in place](928-interrupted-replay-reverts-the-view-record.md) |
+| 929 | [The manual's restore of a mailbox restored nothing, or gave wrong keywords](929-mailbox-restore-misses-messages.md) |
+| 930 | [On a slow link, the scan of a large directory fenced its own node again and again](930-scan-fences-its-own-node.md) |
+| 940 | [A standby served a restored copy beside the live owner](940-standby-serves-a-restored-copy.md) |
+| 941 | [A standby listened on the other host's address](941-standby-binds-the-other-address.md) |
+| 942 | [A standby kept its old timeout after a change of the lease](942-standby-keeps-an-old-lease.md) |
+| 943 | [A path that failed during the preempt ended the failover for good](943-interrupted-preempt.md) |
+| 950 | [Removals gave ENOSPC on an empty volume while a node was paused](950-kept-orphans-fill-the-table.md) |
+| 951 | [The `rmdir` of an emptied large directory took 2 to 4 s for each million former entries](951-rmdir-merges-one-bucket-at-a-time.md) |
+| 952 | [Idle watches kept the lock servers busy](952-idle-watches-load-the-lock-servers.md) |
+| 953 | [On a full volume, every node took its own turn to find no space](953-nodes-take-turns-to-find-no-space.md) |
+| 954 | [Scans and renames of one directory took a turn for each node](954-scans-and-renames-alternate.md) |
+| 960 | [A mounted node that was refused hung without a report](960-refused-node-raises-no-alert.md) |
+| 961 | [A call could wait for good without a report](961-stalled-call-raises-no-alert.md) |
+| 962 | [An unreadable sector gave EIO without an alert](962-unreadable-sector-raises-no-alert.md) |
+| 970 | [A write returned success and stored nothing if its thread had the ID of an earlier writer](970-reused-thread-id-drops-write.md) |
+| 971 | [971 to 973: an operation of io_uring was taken for an unrelated system call, and data was lost](971-io-uring-task-work.md) |
+| 974 | [A rename gave EEXIST for a source that had been removed, after an earlier call's restart](974-earlier-restart-counts-against-a-rename.md) |
+| 980 | [After a signal to a node, Postfix still bounced mail that was not for a Maildir](980-postfix-bounces-other-deliveries.md) |
+| 981 | [A reload with the addresses of a restored copy lost the mounts](981-reload-onto-a-restored-copy.md) |
+| 982 | [A late write of the owner record replaced a serving owner without a fence](982-late-owner-record-skips-the-fence.md) |
+| 983 | [An intact log was called corrupt, with advice that would lose its writes](983-intact-log-is-called-corrupt.md) |
+| 984 | [The manual's archive of a backup failed if the lease was over a minute](984-cluster-up-ignores-the-previous-lease.md) |
+| 985 | [In an upgrade with the servers first, the restart of a node took minutes](985-restart-after-the-servers-hangs.md) |
 
 ## Leads
 
