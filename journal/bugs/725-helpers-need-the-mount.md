@@ -10,8 +10,8 @@
 **Fix.** `fuse_get_tree` (`fs/fuse/inode.c`) returns the existing superblock for a descriptor of `/dev/fuse` that has one. Each helper now makes a private mount of it with `fsopen` and `fsmount`.
 That replaces the search for a bind mount, and three uses of `open_tree`.
 
-**Tests.** These failed without the fix: the three of `UnreachableMountTest`, `PrivilegedMoveTest.ParentFollowsAMoveIfNoPathLeadsToTheMount`, `DirectoryCacheTest.RemovalRevokesTheEntryIfNoPathLeadsToTheMount`,
-and `BlockedHelperDoesNotFailAnUnmount` and `RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` of `BusyMountTest`. A covered mount was how tests made the helpers fail, so the code for a failed helper now has no test.
+**Tests.** These failed without the fix: three of `UnreachableMountTest`, `PrivilegedMoveTest.ParentFollowsAMoveIfNoPathLeadsToTheMount`, `DirectoryCacheTest.RemovalRevokesTheEntryIfNoPathLeadsToTheMount`,
+and `BlockedHelperDoesNotFailAnUnmount` and `RemoteUnlinksOfWatchedFilesDoNotFailAnUnmount` of `BusyMountTest`. A covered mount was how tests made the helpers fail. Three further cases of `UnreachableMountTest` now do that by `RLIMIT_NOFILE`. The ESTALE of `..` after a failed move has no test.
 
 **Cost.** Making the mount takes 26 µs. Closing it takes 255 µs for an expedited RCU grace period, which interrupts the machine's processors, but follows the helper's result.
 `umount` can return while a helper still has its mount, and the node then ends with that helper. Appends and `fchown` with the file open on another node showed no difference beyond the noise of a loaded machine.

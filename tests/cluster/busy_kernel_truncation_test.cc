@@ -53,21 +53,18 @@ TEST_F(BusyKernelTruncationTest, AllocationThatBecomesAnExtensionDoesNotDeadlock
   EXPECT_TRUE(wait_until([&] { return get_kernel_size(local) == get_status(remote).st_size; }));
 }
 
-TEST_F(BusyKernelTruncationTest, WaitsForAWriteInAPageFault) {
+// A wait for the fault could deadlock, and only its end lets the kernel take the lower size.
+TEST_F(BusyKernelTruncationTest, ReachesTheKernelAfterAWriteInAPageFault) {
   if (!BlockedWrite::is_permitted()) {
     GTEST_SKIP() << "userfaultfd is not permitted";
   }
   start_slow_cluster();
-  std::future<bool> has_new_size;
   {
     const BlockedWrite write(local);
-    has_new_size = std::async(std::launch::async, [&] {
-      EXPECT_EQ(ftruncate(remote.get(), kNewSize), 0);
-      return get_kernel_size(local) == kNewSize;
-    });
-    has_new_size.wait_for(15s);
+    ASSERT_EQ(ftruncate(remote.get(), kNewSize), 0);
+    EXPECT_EQ(get_status(local).st_size, kNewSize);
   }
-  EXPECT_KNOWN_BUG(766, has_new_size.get());
+  EXPECT_TRUE(wait_until([&] { return get_kernel_size(local) == kNewSize; }));
 }
 
 }  // namespace

@@ -91,7 +91,7 @@ TEST_F(VectoredWriteTest, SmallExtensionByTheCreatingDescriptorIsAtomic) {
   const bool is_atomic = are_extensions_atomic(open_on(1), [&](const iovec* segments) {
     return writev(file.get(), segments, kSegmentCount);
   });
-  EXPECT_INTERMITTENT_BUG(721, is_atomic);
+  EXPECT_KNOWN_BUG(721, is_atomic);
 }
 
 TEST_F(VectoredWriteTest, SmallAppendByTheFlagOfTheCallIsAtomic) {

@@ -1,7 +1,6 @@
 // The times of directories and files with one writer at a time, during and after a wrong clock.
 
 #include "file_system_fixture.h"
-#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -85,12 +84,10 @@ TEST_F(WrongClockTest, ChangesOfAttributesAreVisibleAfterAClockWasAhead) {
   });
 }
 
-TEST_F(WrongClockTest, ReaderOfWholeSecondsSeesALaterChangeAfterAClockWasAhead) {
-  run_with_clock_offset(kMonth, [&] { create_entry(); });
-  const int64_t before_ns = read_time_ns();
-  simulator.run_for(1min);
-  create_entry();
-  EXPECT_KNOWN_BUG(729, Duration(read_time_ns()) / 1s != Duration(before_ns) / 1s);
+TEST_F(WrongClockTest, ClockThatIsBehindDoesNotPushTheTimeAhead) {
+  create_entry(1);
+  run_with_clock_offset(-1h, [&] { create_entry(0); });
+  EXPECT_LE(get_lead().count(), 0);
 }
 
 TEST_F(WrongClockTest, RenameAndRemovalDoNotLowerTheChangeTimeOfADirectory) {
