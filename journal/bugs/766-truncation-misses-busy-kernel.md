@@ -14,8 +14,12 @@ Growth does not wait, because a store needs no `i_rwsem`.
 
 **Cost.** A truncation waits for another node's whole allocation, as on ext4.
 
-**Open.** The size stays old until the end of a concurrent call that changes the size or the content itself, or that holds `i_rwsem` in a page fault for over 1 s
-(`BusyKernelTruncationTest.WaitsForAWriteInAPageFault`). Waiting for such a fault without a timeout was not tried: its page can belong to the same file, and wait for the truncation.
+**Limit.** The size stays old until the end of a concurrent call that changes the size or the content itself, or that holds `i_rwsem` in a page fault for over 1 s.
+`BusyKernelTruncationTest.ReachesTheKernelAfterAWriteInAPageFault` checks that `stat` is right meanwhile, and the kernel's size afterwards. It replaces the expected failure.
+
+**Failed attempt.** The timeout in `KernelSize::update_size` was removed. On each of two nodes, eight processes then used two files for 15 s: truncations, writes from a new private mapping of the same or the other file,
+`link`, `fchown` and `lseek`. In one of three runs all 16 hung until they were killed 30 s later. On each node, a write that held one file's `i_rwsem` waited for a page of the other file or for its reply.
+The longest call of the other two runs took 5 and 8 s. With the timeout it took 3.7 to 4.1 s, and 2.9 s in one run of 502501e2.
 
 **Why it stays.** `FIONREAD` reads `i_size` without a request (`do_vfs_ioctl` in `fs/ioctl.c`). `fuse_direct_write_iter` takes `i_rwsem` before it faults in the caller's pages and sends anything, so the node does not know
 that thread, and cannot tell its fault from one that waits for the truncation. The kernel would also take a lower size from a GETATTR reply. But `fuse_change_attributes` then calls `truncate_pagecache`, at a time that the node
