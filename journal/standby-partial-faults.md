@@ -13,7 +13,7 @@ A majority of the lock servers must report the fault. The times are for the defa
 | --- | --- | --- |
 | Most nodes are cut off | For 1.5 s, the standby's host refuses their connections and the owner answers none of their pings | No read of its own has stalled for 0.5 s |
 | Some nodes are cut off | One node has reported that for 5 s, and every node reaches the standby's host | The same |
-| No write completes | For 5 s its mark has not risen, although some lock server tries to coordinate | For 2.5 s the record has not changed, and no poll of its own was 62 ms late. A durable write takes under 250 ms |
+| No write completes | For 5 s its mark has not risen, although some lock server tries to coordinate | For 2.5 s neither the record nor the owner's own probe has changed, and no poll of its own was 62 ms late. A durable write takes under 250 ms |
 | Slow | For 5 s every ping has taken over 250 ms. No coordinator keeps its lease then | For 2.5 s no poll and no answer of that server was 62 ms late. The same write |
 
 After any failover, the lock servers report the last three only once the new owner has had no fault for 60 s. A fault that the takeover has not cured therefore causes no second one.
@@ -48,5 +48,4 @@ All on paper.
 ## What remains
 
 - Under a reservation the standby cannot time a write, only reads. An array that stalls all writes for 5 s can cost one preempt.
-- A thin pool that blocks only new allocations passes the probe. If the new owner then cannot finish its replay, it is silent, and the hosts can fence each other in turn, as they could already after a failed sync.
 - A fault that recurs with pauses of over a minute causes one takeover each time.

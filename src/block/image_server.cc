@@ -13,6 +13,7 @@
 #include "block/storage/loop_device.h"
 #include "block/storage/owner_record_checker.h"
 #include "block/storage/volume_ownership.h"
+#include "block/storage/write_probe.h"
 #include "block/write_hold.h"
 #include "net/tcp.h"
 
@@ -28,6 +29,7 @@ constexpr size_t kStreamWorkerCount = 4;
 
 constexpr std::chrono::milliseconds kOwnershipCheckInterval(100);
 constexpr std::chrono::milliseconds kProgressReportInterval(100);
+constexpr std::chrono::milliseconds kOwnerProbeInterval(500);
 
 Gauge full_filesystem_gauge("block.storage.is_filesystem_full");
 
@@ -147,6 +149,7 @@ class ThreadedImageServer final : public ImageServer {
     update_space_gauge();
     progress_thread_ = std::jthread(std::bind_front(&ThreadedImageServer::record_progress, this),
                                     options.progress_interval);
+    probe_thread_ = start_reporter(kOwnerProbeOffset, kOwnerProbeInterval);
     boost::system::error_code error;
     if (acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
       return make_system_error(error.value(), "cannot listen on " + endpoint_.to_string());
@@ -167,7 +170,8 @@ class ThreadedImageServer final : public ImageServer {
   }
 
   Status stop() override {
-    std::jthread reporter = start_stop_reporter();
+    // Its last write follows the final sync, and gives the release the standby's whole timeout.
+    std::jthread reporter = start_reporter(kReplayProgressOffset, kProgressReportInterval);
     while (!server_->stop_writes()) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
@@ -257,26 +261,26 @@ class ThreadedImageServer final : public ImageServer {
   }
 
   // A failed write costs at most a fence.
-  void report_progress_to_standby() {
-    std::ignore = write_sector_struct(*image_, kReplayProgressOffset,
-                                      WriteLease::read_clock().time_since_epoch().count(),
-                                      Durability::kVolatile);
+  void write_time_for_standby(uint64_t offset) {
+    std::ignore =
+        write_sector_struct(*image_, offset, WriteLease::read_clock().time_since_epoch().count(),
+                            Durability::kVolatile);
   }
 
-  // The last report follows the final sync, and gives the release the standby's whole timeout.
-  std::jthread start_stop_reporter() {
+  // The thread writes once more when it is stopped. It never waits for a sync.
+  std::jthread start_reporter(uint64_t offset, Duration interval) {
     if (!accepts_standby_ || !ownership_) {
       return {};
     }
-    return std::jthread([this](const std::stop_token& stop_token) {
+    return std::jthread([=, this](const std::stop_token& stop_token) {
       std::mutex mutex;
       std::unique_lock lock(mutex);
       std::condition_variable_any stop_requested;
       do {
-        report_progress_to_standby();
-      } while (!stop_requested.wait_for(lock, stop_token, kProgressReportInterval,
+        write_time_for_standby(offset);
+      } while (!stop_requested.wait_for(lock, stop_token, interval,
                                         [&] { return stop_token.stop_requested(); }));
-      report_progress_to_standby();
+      write_time_for_standby(offset);
     });
   }
 
@@ -285,7 +289,7 @@ class ThreadedImageServer final : public ImageServer {
       if (const Instant now = WriteLease::read_clock();
           now >= report_time + kProgressReportInterval) {
         report_time = now;
-        report_progress_to_standby();
+        write_time_for_standby(kReplayProgressOffset);
       }
     };
   }
@@ -357,6 +361,7 @@ class ThreadedImageServer final : public ImageServer {
     workers_.join();
     stream_workers_.join();
     progress_thread_ = {};
+    probe_thread_ = {};
   }
 
   std::unique_ptr<WriteHold> write_hold_;
@@ -382,6 +387,7 @@ class ThreadedImageServer final : public ImageServer {
   size_t accepted_count_ = 0;
   uint64_t progress_count_ = 0;
   std::jthread progress_thread_;
+  std::jthread probe_thread_;
 };
 
 Task<> set_event_on_signal(EventLoop& loop, Event& event) {

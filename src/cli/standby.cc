@@ -38,6 +38,7 @@ Result<SharedVolumeState> read_shared_state(File& image, const OwnerRecord& loca
       .view_record =
           decode_view_record(head.subspan(kViewRecordOffset, kBlockBytes), superblock.volume_id),
       .replay_progress = *ByteReader(head.subspan(kReplayProgressOffset)).read_struct<uint64_t>(),
+      .owner_probe = *ByteReader(head.subspan(kOwnerProbeOffset)).read_struct<uint64_t>(),
       .is_owner_local = classify_owner(owner, local) != OwnerStatus::kForeign};
 }
 

@@ -162,6 +162,9 @@ void StandbyMonitor::track_progress(const SharedVolumeState& state) {
       takeover_error_.clear();
     }
   }
+  if (previous_state_ && previous_state_->owner_probe != state.owner_probe) {
+    owner_write_time_ = now;
+  }
   previous_state_ = state;
 }
 
@@ -199,7 +202,8 @@ bool StandbyMonitor::is_fault_confirmed(const TimedReport& report) const {
     case OwnerFault::kUnreachableForSomeNodes:
       return true;
     case OwnerFault::kUnwritable:
-      return std::max(delay_time_, progress_time_) < window_start_time;
+      // If the owner passes the same probe as this host, the array lacks space or rejects a block.
+      return std::max({delay_time_, progress_time_, owner_write_time_}) < window_start_time;
     case OwnerFault::kSlow:
       return std::max(delay_time_, report.delay_time) < window_start_time;
     default:

@@ -28,6 +28,7 @@ struct SharedVolumeState {
   uint64_t incarnation = 0;
   std::optional<ViewRecord> view_record;  // nullopt if it is torn or corrupt.
   uint64_t replay_progress = 0;           // See kReplayProgressOffset.
+  uint64_t owner_probe = 0;               // See kOwnerProbeOffset.
   bool is_owner_local = false;            // The owner is an earlier process of this host.
 
   bool needs_fence() const { return !owner.is_released() && !is_owner_local; }
@@ -96,6 +97,7 @@ class StandbyMonitor {
   // timeout.
   Instant delay_time_ = Instant::min();
   Instant stall_time_ = Instant::min();
+  Instant owner_write_time_ = Instant::min();  // Of the latest change of owner_probe.
   Instant next_probe_time_ = Instant::min();
   // That of the device while the mark of an earlier incarnation has advanced.
   std::optional<uint64_t> copy_incarnation_;

@@ -34,8 +34,12 @@ class StandbyMonitorTest : public testing::TestWithParam<uint64_t> {
     const Bytes block =
         cluster.disk.get_simulated_disk().read_immediately(kViewRecordOffset, kBlockBytes);
     const uint64_t volume_id = cluster.disk.get_superblock().volume_id;
-    SharedVolumeState state{owner, volume_id, cluster.disk.get_incarnation(),
-                            decode_view_record(block, volume_id), replay_progress};
+    SharedVolumeState state{owner,
+                            volume_id,
+                            cluster.disk.get_incarnation(),
+                            decode_view_record(block, volume_id),
+                            replay_progress,
+                            owner_probe};
     return replacement_state.value_or(state);
   }
 
@@ -85,6 +89,7 @@ class StandbyMonitorTest : public testing::TestWithParam<uint64_t> {
   OwnerRecord owner{.token = 1, .state = OwnerState::kOwned, .accepts_standby = 1};
   std::function<Status(Durability)> probe_writes = [](Durability) { return Status(); };
   uint64_t replay_progress = 0;
+  uint64_t owner_probe = 0;
   std::optional<SharedVolumeState> replacement_state;
   std::optional<TakeoverCause> cause;
 };
@@ -206,6 +211,16 @@ TEST_P(StandbyMonitorTest, OwnerStaysIfNeitherHostCanWrite) {
     return durability == Durability::kDurable ? make_error(EIO) : Status();
   };
   expect_no_takeover();
+}
+
+TEST_P(StandbyMonitorTest, OwnerStaysWhileItPassesTheSameProbeAsTheStandby) {
+  cluster.disk.get_simulated_disk().set_writes_failing(true);
+  for (; owner_probe < 40; ++owner_probe) {
+    cluster.run_for(500ms);
+  }
+  EXPECT_FALSE(cause);
+  cluster.run_for(5s);
+  EXPECT_EQ(cause, TakeoverCause::kUnwritableOwner);
 }
 
 TEST_P(StandbyMonitorTest, SlowOwnerStaysIfTheStandbyIsSlowToo) {
