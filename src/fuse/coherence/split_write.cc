@@ -31,7 +31,7 @@ ReadyOrTask<> SplitWrite::prepare_write(ByteSpan data) {
 Task<> SplitWrite::continue_or_begin_call(ByteSpan data, SplitWriteRecord previous) {
   const std::optional<uint64_t> call_id =
       co_await identify_write_call(write_.thread_id, write_.file.handle);
-  if (call_id != previous.call_number) {
+  if (call_id != previous.call_id) {
     co_await begin_call(data, previous);
     co_return;
   }
@@ -79,7 +79,7 @@ Task<> SplitWrite::inspect_first_request(ByteSpan data) {
   record_ = {.thread_id = write_.thread_id,
              .is_append = write_.has_append_flag ? (call->flags & kWriteFlagNoAppend) == 0
                                                  : (call->flags & kWriteFlagAppend) != 0,
-             .call_number = *call_id,
+             .call_id = *call_id,
              .start_offset = write_.offset};
   if (is_small && can_write_whole_call(*call)) {
     call_data_ = co_await read_write_call_data(write_.thread_id, *call, kMaxAtomicWriteBytes);

@@ -27,7 +27,7 @@ namespace tandemfs {
 struct SplitWriteRecord {
   pid_t thread_id = 0;  // 0 if there is none.
   bool is_append = false;
-  uint64_t call_number = 0;  // Among the thread's write calls.
+  uint64_t call_id = 0;  // From identify_write_call.
   uint64_t start_offset = 0;
   // If a later request arrives, the call's data up to here is in the file.
   uint64_t written_end_offset = 0;
