@@ -13,15 +13,21 @@ using Seconds = std::chrono::duration<double>;
 constexpr double kMinSaturatingMessageRate = 5000;
 // With three servers, the other two serve more than all three if one has less of their capacity.
 constexpr double kMinUsefulCapacityShare = 2.0 / 3;
+// One late reply is reported for 0.3 leases, so two would suffice for max_slow_time.
+constexpr int64_t kMinSlowReplyCount = 3;
 
 }  // namespace
 
 bool SlownessMonitor::should_stand_aside(uint64_t message_count) {
   const Duration now = peers_.get_listening_time();
   const Duration elapsed = now - totals_.time;
-  totals_ = {now, message_count, totals_.tick_count + 1};
+  totals_ = {now, message_count, totals_.tick_count + 1,
+             totals_.slow_reply_count + count_slow_replies()};
   slow_time_ = std::clamp(slow_time_ + (is_reported_slow() ? elapsed : -elapsed), Duration::zero(),
                           timing_.max_slow_time);
+  if (totals_.slow_reply_count - onset_.slow_reply_count < kMinSlowReplyCount) {
+    slow_time_ = std::min(slow_time_, timing_.max_slow_time - timing_.tick_interval);
+  }
   // The reports have taken two such round trips, and the hand-over takes another.
   if (elapsed > Duration::zero() && is_reported_slow(timing_.long_round_trip)) {
     slow_time_ = timing_.max_slow_time;
@@ -44,6 +50,14 @@ bool SlownessMonitor::should_stand_aside(uint64_t message_count) {
     onset_ = totals_;
   }
   return now < return_time_ && peers_.has_responsive_successor();
+}
+
+int64_t SlownessMonitor::count_slow_replies() {
+  return std::ranges::count_if(peers_.get_peers(), [this](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.is_node() && peer.heartbeat_time > totals_.time &&
+           Duration(peer.heartbeat.previous_round_trip_ns) > timing_.slow_round_trip;
+  });
 }
 
 double SlownessMonitor::get_message_rate() const {

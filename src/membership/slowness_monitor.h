@@ -20,10 +20,13 @@ class SlownessMonitor {
     Duration time{};
     uint64_t message_count = 0;
     int64_t tick_count = 0;
+    int64_t slow_reply_count = 0;
   };
 
   // Whether most nodes report that, and have had a round trip of `min_round_trip` twice in a row.
   bool is_reported_slow(Duration min_round_trip = Duration::zero());
+  // Of the nodes' heartbeats since the last tick, those that report a slow round trip.
+  int64_t count_slow_replies();
   // These are of the time since `onset_`.
   double get_message_rate() const;
   Duration get_tick_delay() const;  // The mean.

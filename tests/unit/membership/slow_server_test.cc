@@ -72,6 +72,23 @@ TEST_P(SlowServerTest, LeavesTheViewOnceAndReturnsWhenItIsFast) {
   }
 }
 
+TEST_P(SlowServerTest, StaysAfterTwoLateRepliesToTheOnlyNode) {
+  for (uint32_t id = 1; id < kNodeCount; ++id) {
+    cluster.get_node(id).process->kill();
+  }
+  cluster.run_for(5s);
+  const uint32_t id = (cluster.disk.get_view().coordinator + 1) % 3;
+  const std::string host = TestCluster::get_server_host(id);
+  for (int reply = 0; reply < 2; ++reply) {
+    // One heartbeat is sent in that time.
+    cluster.network.set_link_delay(TestCluster::get_node_host(0), host, 100ms);
+    cluster.run_for(200ms);
+    cluster.network.set_link_delay(TestCluster::get_node_host(0), host, {});
+    cluster.run_for(400ms);
+  }
+  EXPECT_FALSE(cluster.run_until([&] { return !is_in_view(id); }, 3s));
+}
+
 TEST_P(SlowServerTest, ServesAgainWhenTheOthersDie) {
   run_slowly({0}, 3s);
   ASSERT_FALSE(is_in_view(0));
