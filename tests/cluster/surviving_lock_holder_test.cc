@@ -4,6 +4,7 @@
 #include <list>
 
 #include "cluster/local_cluster.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -160,6 +161,7 @@ sys.stdin.read()
   EXPECT_EQ(reader.wait_for_exit().exit_code, 0);
 }
 
+// The disconnected mount cannot say which description has the lock.
 TEST_F(SurvivingLockHolderTest, NewMountAcceptsOtherUsersOfAFileWithAFlock) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
   const Path marker = get_directory() / "ready";
@@ -173,74 +175,30 @@ TEST_F(SurvivingLockHolderTest, NewMountAcceptsOtherUsersOfAFileWithAFlock) {
   kill_processes({"node-0"});
   restart_processes();
   ASSERT_EQ(holder.wait_for_exit().exit_code, 128 + SIGKILL);
-  EXPECT_EQ(reader.wait_for_exit().exit_code, 0);
+  EXPECT_KNOWN_BUG(716, reader.wait_for_exit().exit_code == 0);
 }
 
-// The parameter is a Python expression that applies `operation` of flock to `descriptor`.
-class DescriptionMarkTest : public ClusterTest, public testing::WithParamInterface<const char*> {
- protected:
-  // Runs `script`, in which `lock(operation)` is a call of a child that then exits. Once its input
-  // has ended, the process closes the locked file and creates a directory through the mount.
-  Subprocess& start_process(const std::string& script) {
-    const Path marker = get_directory() / "ready";
-    constexpr const char* kPrefix = R"py(
-import os, signal, struct, sys
-from fcntl import *
-descriptor = os.open(sys.argv[2] + '/lock', os.O_RDWR | os.O_CREAT)
-def lock(operation):
-    if os.fork() == 0:
-        types = {LOCK_SH: F_RDLCK, LOCK_UN: F_UNLCK}
-        eval(sys.argv[3])
-        os._exit(0)
-    assert os.wait()[1] == 0
-)py";
-    constexpr const char* kSuffix = R"py(
-os.mkdir(sys.argv[1])
-sys.stdin.read()
-os.closerange(descriptor, descriptor + 1)
-try:
-    os.mkdir(f'{sys.argv[2]}/{os.getpid()}')
-except OSError as error:
-    sys.exit(error.errno)
-)py";
-    Subprocess& process = processes_.emplace_back(std::vector<std::string>{
-        "python3", "-c", kPrefix + script + kSuffix, marker, get_mount(0), GetParam()});
-    EXPECT_TRUE(wait_until([&] { return std::filesystem::remove(marker); }));
-    return process;
-  }
-
- private:
-  std::list<Subprocess> processes_;
-};
-
-TEST_P(DescriptionMarkTest, NewMountRefusesOnlyTheDescriptionsThatHadALock) {
-  if (geteuid() != 0) {
-    GTEST_SKIP() << "duplicating another process's descriptor requires root";
-  }
+// The end of a lease resets the description's signal and owner, so neither can identify a holder.
+TEST_F(SurvivingLockHolderTest, NewMountRefusesAHolderThatHasUsedALease) {
   start_cluster({.node_count = 1, .lock_server_count = 1});
-  Subprocess& earlier_opener = start_process("");
-  Subprocess& holder = start_process("lock(LOCK_SH)");
-  Subprocess& repeated_holder = start_process("lock(LOCK_SH); lock(LOCK_UN); lock(LOCK_SH)");
-  Subprocess& holder_with_signal = start_process(
-      "fcntl(descriptor, F_SETSIG, signal.SIGUSR1); lock(LOCK_SH); lock(LOCK_UN); lock(LOCK_SH)\n"
-      "assert fcntl(descriptor, F_GETSIG) == signal.SIGUSR1");
-  Subprocess& former_holder = start_process("lock(LOCK_SH); lock(LOCK_UN)");
-  Subprocess& later_opener = start_process("");
+  const Path marker = get_directory() / "ready";
+  constexpr const char* kScript = R"sh(
+exec 9>"$1/lock"
+flock 9 && python3 -c '
+from fcntl import *
+fcntl(9, F_SETLEASE, F_WRLCK)
+fcntl(9, F_SETLEASE, F_UNLCK)' && : >"$0"
+read line
+exec 9>&-
+mkdir "$1/stale"
+)sh";
+  Subprocess holder({"sh", "-c", kScript, marker, get_mount(0)});
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(marker); }));
   kill_processes({"node-0"});
   restart_processes();
-  EXPECT_EQ(earlier_opener.wait_for_exit().exit_code, 0);
-  EXPECT_EQ(holder.wait_for_exit().exit_code, EIO);
-  EXPECT_EQ(repeated_holder.wait_for_exit().exit_code, EIO);
-  EXPECT_EQ(holder_with_signal.wait_for_exit().exit_code, EIO);
-  EXPECT_EQ(former_holder.wait_for_exit().exit_code, 0);
-  EXPECT_EQ(later_opener.wait_for_exit().exit_code, 0);
+  EXPECT_THAT(holder.wait_for_exit().error_output, testing::HasSubstr("Input/output error"));
+  EXPECT_FALSE(std::filesystem::exists(get_mount(0) / "stale"));
 }
-
-INSTANTIATE_TEST_SUITE_P(
-    Kinds, DescriptionMarkTest,
-    testing::Values("flock(descriptor, operation)",
-                    "fcntl(descriptor, F_OFD_SETLK, struct.pack('h30x', types[operation]))"),
-    [](const auto& info) { return info.index == 0 ? "Flock" : "ByteRange"; });
 
 // After a restart, the scan for holders runs while the node serves calls.
 TEST_F(SurvivingLockHolderTest, ProcessThatReopensTheLockFileDuringTheScanIsUnaffected) {

@@ -23,8 +23,12 @@ Counter reclaimed_holder_count("fs.reclaimed_file_lock_holders");
 Counter confirmed_proposal_count("fs.confirmed_file_lock_proposals");
 Counter visited_holder_count("fs.file_lock_holders_visited_at_close");
 
+FileLockOwner get_owner(const FileLockRequest& request) {
+  return {request.inode, request.kind, request.lock.owner};
+}
+
 const RangeSet& get_held_ranges(const CoherenceContext& session, const FileLockRequest& request) {
-  return session.locks->get_file_locks().get_ranges(request.get_owner().get_key(),
+  return session.locks->get_file_locks().get_ranges(get_owner(request).get_key(),
                                                     request.lock.owner);
 }
 
@@ -73,14 +77,13 @@ bool is_success(const Result<FileLockMessage>& reply) {
 
 bool is_use_recorded(const CoherenceContext& session, const FileLockRequest& request) {
   return session.file_lock_usage.is_recorded(session.node.membership->get_view_tracker().get_view(),
-                                             request.get_owner().get_key(), request.lock.type);
+                                             get_owner(request).get_key(), request.lock.type);
 }
 
 Task<> record_use(CoherenceContext& session, const FileLockRequest& request) {
-  return session.file_lock_usage.record_use(session,
-                                            session.node.membership->get_view_tracker().get_view(),
-                                            request.get_owner().get_key(), request.lock.type,
-                                            session.node.file_lock_history.get_obsolete_version());
+  return session.file_lock_usage.record_use(
+      session, session.node.membership->get_view_tracker().get_view(), get_owner(request).get_key(),
+      request.lock.type, session.node.file_lock_history.get_obsolete_version());
 }
 
 Task<> wait_forever() { co_await sleep_until(Instant::max()); }
@@ -295,7 +298,7 @@ Task<Result<FileLockMessage>> FileLocks::send_request(CoherenceContext& session,
   if (request.lock.type != FileLockType::kUnlocked && !table.has_request_capacity()) {
     co_return make_error(ENOLCK);
   }
-  NodeFileLocks::Request pending(table, operation, request.get_owner().get_key(), request.lock,
+  NodeFileLocks::Request pending(table, operation, get_owner(request).get_key(), request.lock,
                                  start_time);
   const auto is_grant = [&] {
     return pending.get_reply()->operation == FileLockOperation::kSuccess &&
@@ -324,20 +327,20 @@ Task<Result<FileLockMessage>> FileLocks::send_request(CoherenceContext& session,
 
 Status FileLocks::record_grant(const FileLockRequest& request) {
   if (recorder_ != nullptr) {
-    if (const Status status = recorder_->record_holder(request.get_owner(), request.thread_id);
+    if (const Status status = recorder_->record_holder(get_owner(request), request.thread_id);
         !status) {
       spdlog::error("refusing a file lock: {}", status.error().to_string());
       return make_error(ENOLCK);
     }
-    recorder_->record_locker(request.get_owner(), request.thread_id);
+    recorder_->record_locker(get_owner(request), request.thread_id);
   }
-  Holder& holder = holders_[request.get_owner()];
+  Holder& holder = holders_[get_owner(request)];
   holder.handles.insert(request.handle);
   holder.uid = request.uid;
   holder.process_id = request.lock.process_id;
   holder.thread_id = request.thread_id;
-  owners_by_handle_.emplace(request.handle, request.get_owner());
-  store_holder(request.get_owner(), request.handle, lost_locks_.contains(request.get_owner()));
+  owners_by_handle_.emplace(request.handle, get_owner(request));
+  store_holder(get_owner(request), request.handle, lost_locks_.contains(get_owner(request)));
   return {};
 }
 
@@ -415,41 +418,6 @@ Task<Status> FileLocks::check_caller(FileLockRequest request) {
 }
 
 Task<Status> FileLocks::set_lock(FileLockRequest request, TaskScope* interruption) {
-  const auto holder = holders_.find(request.get_owner());
-  const bool was_marked = holder != holders_.end() && holder->second.mark_result.value_or(false);
-  const Status status = co_await apply_lock(request, interruption);
-  if (recorder_ != nullptr) {
-    co_await update_mark(request, was_marked);
-  }
-  co_return status;
-}
-
-// The calls for one description run one at a time, so no mark is removed after a later grant's.
-Task<> FileLocks::update_mark(FileLockRequest request, bool was_marked) {
-  while (!marking_handles_.insert(request.handle).second) {
-    co_await mark_finished_.wait();
-  }
-  BOOST_SCOPE_EXIT_ALL(&) {
-    marking_handles_.erase(request.handle);
-    mark_finished_.notify_all();
-  };
-  const FileLockOwner owner = request.get_owner();
-  if (holders_.contains(owner) && !holders_.at(owner).mark_result) {
-    const bool has_changed = co_await recorder_->mark_description(request);
-    if (holders_.contains(owner)) {
-      holders_.at(owner).mark_result = has_changed;
-    }
-  } else if (was_marked && !has_owner(request.handle)) {
-    co_await recorder_->unmark_description(request);
-  }
-}
-
-bool FileLocks::has_owner(uint64_t handle) const {
-  const auto next_owner = owners_by_handle_.lower_bound({handle, {}});
-  return next_owner != owners_by_handle_.end() && next_owner->first == handle;
-}
-
-Task<Status> FileLocks::apply_lock(FileLockRequest request, TaskScope* interruption) {
   const bool is_unlock = request.lock.type == FileLockType::kUnlocked;
   if (!is_unlock) {
     CO_TRY((co_await waits_.run(raise_lock(request, interruption))).value_or(make_error(ENOTCONN)));
@@ -510,7 +478,7 @@ Task<Status> FileLocks::request_lock(CoherenceContext& session, FileLockOperatio
       convert_to_status(CO_TRY(co_await send_request(session, operation, request, start_time)));
   // As on Linux, a flock conversion that finds a conflict gives up the old lock.
   if (!status && request.kind == FileLockKind::kFlock) {
-    co_await lower_lock(session, make_unlock_request(request.get_owner()));
+    co_await lower_lock(session, make_unlock_request(get_owner(request)));
   }
   co_return status;
 }
@@ -544,7 +512,7 @@ Task<> FileLocks::lower_lock(CoherenceContext& session, FileLockRequest request)
       !get_held_ranges(session, request).find_segment(request.lock.range, next_type)) {
     co_return;
   }
-  const FileLockOwner owner = request.get_owner();
+  const FileLockOwner owner = get_owner(request);
   co_await make_changes_durable(session, request);
   // An unlock must not hide that the lock has been lost.
   co_await session.confirm_admission();
@@ -568,7 +536,9 @@ Task<Status> FileLocks::close_descriptor(InodeId inode, Writer closer,
                                          std::function<Task<>()> wait_for_releases) {
   const OpenFile file = closer.file;
   const FileLockOwner process{inode, FileLockKind::kByteRange, file.lock_owner};
-  if (!holders_.contains(process) && !has_owner(file.handle)) {
+  const auto next_owner = owners_by_handle_.lower_bound({file.handle, {}});
+  if (!holders_.contains(process) &&
+      (next_owner == owners_by_handle_.end() || next_owner->first != file.handle)) {
     co_return {};
   }
   // The closer may be giving up a description, whose release the node may never receive.

@@ -30,8 +30,6 @@ struct FileLockRequest {
   FileLock lock;
   uint32_t uid = 0;
   uint32_t thread_id = 0;  // As in Credentials.
-
-  FileLockOwner get_owner() const { return {inode, kind, lock.owner}; }
 };
 
 // Keeps a list of the node's holders that outlives its process.
@@ -46,11 +44,6 @@ class FileLockRecorder {
   // erase_holder or erase_locker, even if it closes the file after the node's process has ended.
   virtual void record_locker(const FileLockOwner& owner, uint32_t thread_id) = 0;
   virtual void erase_locker(const FileLockOwner& owner, uint32_t thread_id) = 0;
-  // Lets a later mount tell the description of `request` from the others of its file. Must return
-  // before the first reply that reports the lock. Returns whether the description has changed.
-  virtual Task<bool> mark_description(FileLockRequest request) = 0;
-  // Undoes that change. Requires that the description has no lock.
-  virtual Task<> unmark_description(FileLockRequest request) = 0;
 };
 
 class FileLocks {
@@ -97,7 +90,6 @@ class FileLocks {
   struct Holder : FileLockHolder {
     std::function<Task<>()> wait_for_releases;  // Of its latest close_descriptor.
     bool has_unconfirmed_proposal = false;
-    std::optional<bool> mark_result;  // Of FileLockRecorder::mark_description.
   };
 
   void inherit_locks();
@@ -122,9 +114,6 @@ class FileLocks {
                                              FileLockRequest request,
                                              Instant start_time = get_time());
   Task<Status> check_caller(FileLockRequest request);
-  Task<Status> apply_lock(FileLockRequest request, TaskScope* interruption);
-  // `was_marked` is the owner's mark_result from before the request.
-  Task<> update_mark(FileLockRequest request, bool was_marked);
   Task<Status> raise_lock(FileLockRequest request, TaskScope* interruption);
   Task<Result<std::optional<FileLock>>> find_own_lock(CoherenceContext& session,
                                                       FileLockRequest request);
@@ -136,7 +125,6 @@ class FileLocks {
   Status record_grant(const FileLockRequest& request);
   void erase_holder(const FileLockOwner& owner);
   void erase_holder_handle(const FileLockOwner& owner, uint64_t handle);
-  bool has_owner(uint64_t handle) const;
   std::vector<FileLockOwner> list_owners(uint64_t handle) const;
   // Removes `handle` from the owners that have another one, and returns the others.
   std::vector<FileLockOwner> detach_handle(uint64_t handle);
@@ -153,8 +141,6 @@ class FileLocks {
   // Inodes with a release_handle in progress, whose close has already returned.
   std::multiset<InodeId> releasing_inodes_;
   WaitQueue release_finished_;
-  std::set<uint64_t> marking_handles_;  // Those with a call of update_mark in progress.
-  WaitQueue mark_finished_;
   TaskScope waits_;
 };
 

@@ -20,9 +20,7 @@ struct LockHolderFileRecord {
     kHolder,
     kProcessLockHolder,
     kSurvivingHolder,
-    kLocker = 6,  // 8ce94b6 wrote records of type 5, which are ignored.
-    // Its description is marked (descriptor_inspector.h), or no reply has reported its lock.
-    kMarkedHolder
+    kLocker = 6  // 8ce94b6 wrote records of type 5, which are ignored.
   };
 
   uint64_t number = 0;  // By type: of the device or the inode, or the open or start ticks.
@@ -62,14 +60,9 @@ void parse_records(std::string_view content, bool is_abandoned, AbandonedLocks& 
         locks.lockers.emplace(record->process_id, record->number);
       }
     } else if (record->type == RecordType::kHolder ||
-               record->type == RecordType::kProcessLockHolder ||
-               record->type == RecordType::kMarkedHolder) {
+               record->type == RecordType::kProcessLockHolder) {
       if (record->type == RecordType::kHolder || !is_abandoned) {
         files.inode_numbers.insert(record->number);
-        files.marked_inode_numbers.erase(record->number);
-      } else if (record->type == RecordType::kMarkedHolder &&
-                 files.inode_numbers.insert(record->number).second) {
-        files.marked_inode_numbers.insert(record->number);
       }
       if (is_abandoned) {
         locks.inode_numbers_by_locker[record->process_id].insert(record->number);
@@ -152,10 +145,10 @@ Status LockHolderFile::record_holder(const FileLockOwner& owner, uint32_t thread
   }
   // The process can outlive the thread.
   const std::shared_ptr<CallerProcess> process = open_process(thread_id);
-  return insert_owner_record(owner, /*locker_id=*/0,
-                             {owner.inode.number, process ? process->get_id() : thread_id,
-                              is_process_owner(owner, thread_id) ? RecordType::kProcessLockHolder
-                                                                 : RecordType::kMarkedHolder});
+  return insert_owner_record(
+      owner, /*locker_id=*/0,
+      {owner.inode.number, process ? process->get_id() : thread_id,
+       is_process_owner(owner, thread_id) ? RecordType::kProcessLockHolder : RecordType::kHolder});
 }
 
 void LockHolderFile::erase_holder(const FileLockOwner& owner) {
@@ -182,28 +175,6 @@ void LockHolderFile::erase_locker(const FileLockOwner& owner, uint32_t thread_id
   if (const std::shared_ptr<CallerProcess> process = open_process(thread_id)) {
     erase_owner_record(owner, process->get_id());
   }
-}
-
-Task<bool> LockHolderFile::mark_description(FileLockRequest request) {
-  const FileLockOwner owner = request.get_owner();
-  if (!marked_holders_.contains(owner)) {
-    co_return false;
-  }
-  const FileSet files{devices_, {request.inode.number}};
-  const std::optional<bool> has_changed =
-      co_await set_description_mark(request.thread_id, files, request.handle, /*is_marked=*/true);
-  if (!has_changed && marked_holders_.contains(owner)) {
-    const Record record{owner.inode.number, marked_holders_.at(owner), RecordType::kHolder};
-    erase_owner_record(owner, /*locker_id=*/0);
-    // It overwrites the erased record, which needs no space.
-    std::ignore = insert_owner_record(owner, /*locker_id=*/0, record);
-  }
-  co_return has_changed.value_or(false);
-}
-
-Task<> LockHolderFile::unmark_description(FileLockRequest request) {
-  const FileSet files{devices_, {request.inode.number}};
-  co_await set_description_mark(request.thread_id, files, request.handle, /*is_marked=*/false);
 }
 
 void LockHolderFile::record_surviving_holder(const SurvivingHolderRecord& holder) {
@@ -244,18 +215,12 @@ Status LockHolderFile::insert_owner_record(const FileLockOwner& owner, uint32_t 
                                            const Record& record) {
   TRY(insert_devices());
   TRY(insert_record(LockerKey(owner, locker_id), record));
-  if (record.type == RecordType::kMarkedHolder) {
-    marked_holders_.emplace(owner, record.process_id);
-  }
   copies_.insert_record({owner, locker_id, std::bit_cast<decltype(LockerRecord::content)>(record)});
   return {};
 }
 
 void LockHolderFile::erase_owner_record(const FileLockOwner& owner, uint32_t locker_id) {
   erase_record(LockerKey(owner, locker_id));
-  if (locker_id == 0) {
-    marked_holders_.erase(owner);
-  }
   copies_.erase_record(LockerRecord{owner, locker_id}.get_key());
 }
 

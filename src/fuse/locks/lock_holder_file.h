@@ -46,8 +46,6 @@ class LockHolderFile final : public FileLockRecorder, public SurvivingHolderReco
   void erase_holder(const FileLockOwner& owner) override;
   void record_locker(const FileLockOwner& owner, uint32_t thread_id) override;
   void erase_locker(const FileLockOwner& owner, uint32_t thread_id) override;
-  Task<bool> mark_description(FileLockRequest request) override;
-  Task<> unmark_description(FileLockRequest request) override;
   void record_surviving_holder(const SurvivingHolderRecord& holder) override;
   void erase_surviving_holder(const SurvivingHolderRecord& holder) override;
 
@@ -71,8 +69,6 @@ class LockHolderFile final : public FileLockRecorder, public SurvivingHolderReco
   FileDescriptor file_;  // Has an exclusive flock.
   std::map<RecordKey, size_t> record_indexes_;
   std::vector<size_t> free_indexes_;
-  // The process ID in each record that relies on the mark of a description.
-  std::map<FileLockOwner, uint32_t> marked_holders_;
   // The thread and owner IDs for which is_process_owner was true. Direct-mapped by thread ID.
   std::array<std::pair<uint32_t, uint64_t>, 1024> process_owners_{};
 };

@@ -28,12 +28,11 @@ constexpr int kPidfdThreadFlag = O_EXCL;  // PIDFD_THREAD of Linux 6.9.
 constexpr Duration kMappingReadTimeout = std::chrono::seconds(1);
 
 Counter inspection_count("fuse.descriptor_inspections");
-Counter mark_count("fuse.description_mark_updates");
 std::counting_semaphore<> inspection_slots(kMaxRunningInspectionCount);
 std::counting_semaphore<> mapping_read_slots(kMaxThreadCount);
-std::counting_semaphore<> mark_slots(kMaxThreadCount / 4);
 std::atomic<size_t> thread_count;
 
+// It is thread-local, so that the descriptors are closed after the result has been delivered.
 struct Duplicates {
   Duplicates() { ++thread_count; }
   Duplicates(const Duplicates&) = delete;
@@ -51,10 +50,6 @@ bool contains_file(const FileSet& files, int directory, const std::string& path)
   return file && files.devices.contains(file->first) && files.inode_numbers.contains(file->second);
 }
 
-std::string get_descriptor_path(uint32_t thread_id, uint32_t descriptor) {
-  return fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
-}
-
 // Returns the path in procfs of each of the thread's descriptors of `files`.
 std::map<uint32_t, std::string> find_descriptors(uint32_t thread_id, const FileSet& files) {
   std::map<uint32_t, std::string> paths;
@@ -62,12 +57,21 @@ std::map<uint32_t, std::string> find_descriptors(uint32_t thread_id, const FileS
     return paths;
   }
   for (const uint32_t descriptor : list_numeric_names(fmt::format("/proc/{}/fd", thread_id))) {
-    const std::string path = get_descriptor_path(thread_id, descriptor);
+    const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
     if (contains_file(files, AT_FDCWD, path)) {
       paths.emplace(descriptor, path);
     }
   }
   return paths;
+}
+
+// The device number alone may have been reused by another filesystem.
+bool find_disconnected_file(uint32_t thread_id, const FileSet& files) {
+  return std::ranges::any_of(find_descriptors(thread_id, files), [](const auto& entry) {
+    struct statfs statistics{};
+    return statfs(entry.second.c_str(), &statistics) != 0 &&
+           (errno == ENOTCONN || errno == ECONNABORTED);
+  });
 }
 
 std::set<uint32_t> list_sibling_threads(uint32_t thread_id) {
@@ -107,61 +111,6 @@ FileDescriptor open_pidfd(uint32_t thread_id) {
   return FileDescriptor();
 }
 
-// Returns an empty descriptor on failure. Before Linux 5.9 the calling thread shares the
-// descriptors of the node, and a duplicate could block the node's exit.
-FileDescriptor open_descriptor_source(uint32_t thread_id) {
-  return close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0 ? open_pidfd(thread_id)
-                                                                            : FileDescriptor();
-}
-
-int duplicate_descriptor(const FileDescriptor& process, uint32_t descriptor) {
-  return static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
-}
-
-std::optional<uint64_t> query_handle(int duplicate) {
-  struct flock lock{.l_type = F_WRLCK};
-  return fcntl(duplicate, F_OFD_GETLK, &lock) == 0 ? std::optional<uint64_t>(lock.l_start)
-                                                   : std::nullopt;
-}
-
-// The duplicate is closed before the lock call returns, so it never delays the lock's release.
-std::optional<bool> write_mark(uint32_t thread_id, uint32_t descriptor, const FileSet& files,
-                               uint64_t handle, bool is_marked) {
-  Duplicates duplicates;
-  const int duplicate = duplicate_descriptor(open_descriptor_source(thread_id), descriptor);
-  duplicates.descriptors.emplace_back(duplicate);
-  // Another thread may have reused the descriptor's number.
-  if (duplicate < 0 || !contains_file(files, duplicate, "") || query_handle(duplicate) != handle) {
-    return std::nullopt;
-  }
-  if (fcntl(duplicate, F_GETSIG) != (is_marked ? 0 : SIGIO)) {
-    return false;
-  }
-  return fcntl(duplicate, F_SETSIG, is_marked ? SIGIO : 0) == 0 ? std::optional(true)
-                                                                : std::nullopt;
-}
-
-// Returns true if that is unknown.
-bool may_hold_lock(uint32_t thread_id, uint32_t descriptor, const FileSet& files) {
-  const FileSet marked_files{files.devices, files.marked_inode_numbers};
-  if (!contains_file(marked_files, AT_FDCWD, get_descriptor_path(thread_id, descriptor))) {
-    return true;
-  }
-  const FileDescriptor duplicate(duplicate_descriptor(open_pidfd(thread_id), descriptor));
-  return !duplicate || !contains_file(marked_files, duplicate.get(), "") ||
-         fcntl(duplicate.get(), F_GETSIG) > 0;
-}
-
-// The device number alone may have been reused by another filesystem.
-bool find_disconnected_file(uint32_t thread_id, const FileSet& files) {
-  return std::ranges::any_of(find_descriptors(thread_id, files), [&](const auto& entry) {
-    struct statfs statistics{};
-    return statfs(entry.second.c_str(), &statistics) != 0 &&
-           (errno == ENOTCONN || errno == ECONNABORTED) &&
-           may_hold_lock(thread_id, entry.first, files);
-  });
-}
-
 std::set<uint32_t> read_real_and_saved_uids(uint32_t thread_id) {
   const std::string status = read_thread_file(static_cast<pid_t>(thread_id), "status");
   std::istringstream values{std::string(find_status_value(status, "Uid"))};
@@ -196,13 +145,14 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
   if (!open_thread_file(static_cast<pid_t>(thread_id), "fd")) {
     return std::nullopt;
   }
-  // The descriptors are closed after the result has been delivered.
   thread_local Duplicates duplicates;
-  const FileDescriptor process =
-      thread_count <= kMaxThreadCount ? open_descriptor_source(thread_id) : FileDescriptor();
+  // Before Linux 5.9 the thread shares the descriptors of the node.
+  const bool may_duplicate = thread_count <= kMaxThreadCount &&
+                             close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0;
+  const FileDescriptor process = may_duplicate ? open_pidfd(thread_id) : FileDescriptor();
   ProcessSnapshot snapshot{.uids = read_real_and_saved_uids(thread_id)};
   for (const auto& [descriptor, path] : find_descriptors(thread_id, files)) {
-    const int duplicate = duplicate_descriptor(process, descriptor);
+    const auto duplicate = static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0));
     // The process may have closed the descriptor since the listing, and reused its number.
     if (duplicate < 0) {
       snapshot.has_unknown_handle |=
@@ -213,8 +163,8 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
     if (!contains_file(files, duplicate, "") || (fcntl(duplicate, F_GETFL) & O_PATH) != 0) {
       continue;
     }
-    if (const std::optional<uint64_t> handle = query_handle(duplicate)) {
-      snapshot.handles.insert(*handle);
+    if (struct flock lock{.l_type = F_WRLCK}; fcntl(duplicate, F_OFD_GETLK, &lock) == 0) {
+      snapshot.handles.insert(lock.l_start);
     } else {
       snapshot.has_unknown_handle = true;
     }
@@ -223,20 +173,6 @@ std::optional<ProcessSnapshot> read_snapshot(uint32_t thread_id, const FileSet& 
 }
 
 }  // namespace
-
-Task<std::optional<bool>> set_description_mark(uint32_t thread_id, FileSet files, uint64_t handle,
-                                               bool is_marked) {
-  const std::optional<SystemCallRegisters> call = parse_system_call_registers(
-      co_await wait_for_system_call_text(static_cast<pid_t>(thread_id)));
-  if (!call) {
-    co_return std::nullopt;
-  }
-  mark_count.add();
-  auto write = std::bind_front(write_mark, thread_id, static_cast<uint32_t>(call->arguments[0]),
-                               std::move(files), handle, is_marked);
-  co_return (co_await run_blocking_call(mark_slots, Instant::max(), std::move(write)))
-      .value_or(std::nullopt);
-}
 
 Task<bool> has_disconnected_file(uint32_t thread_id, FileSet files, Instant deadline) {
   auto inspect =

@@ -6,9 +6,6 @@
 // procfs shows the inode of each descriptor, but not its FUSE handle. A thread therefore duplicates
 // each descriptor of a requested inode and sends F_OFD_GETLK through it, which the node answers
 // with the handle.
-//
-// A disconnected mount answers nothing, so a description is *marked* while it has a lock: F_SETSIG
-// changes its signal from 0 to SIGIO, for which 0 stands. Any other signal counts as a mark too.
 
 #include <filesystem>
 
@@ -20,14 +17,7 @@ namespace tandemfs {
 struct FileSet {
   std::set<dev_t> devices;
   std::set<uint64_t> inode_numbers;
-  // For has_disconnected_file: the files of which only the marked descriptions count.
-  std::set<uint64_t> marked_inode_numbers;
 };
-
-// Sets or removes the mark of `handle`, an open file among `files` on which the thread is calling
-// flock or fcntl. Returns whether it has changed, or nullopt if the description is not accessible.
-Task<std::optional<bool>> set_description_mark(uint32_t thread_id, FileSet files, uint64_t handle,
-                                               bool is_marked);
 
 // Whether the thread has a descriptor of one of `files`, on a mount whose daemon has exited, or
 // has not answered by `deadline`.
