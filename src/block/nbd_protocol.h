@@ -95,7 +95,7 @@ enum Command : uint16_t {
   kHoldWrites = 0x7412,
   kReleaseWrites = 0x7413,
   kCountConnections = 0x7414,  // The offset field is the slot.
-  kTakeChanges = 0x7415,  // The offset field is a ServedFile.
+  kTakeChanges = 0x7415,       // The offset field is a ServedFile.
 };
 
 // The reply to kTakeChanges has this many region indexes. The unused ones are last, and kNoRegion.
