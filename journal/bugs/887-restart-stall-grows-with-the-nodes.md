@@ -13,6 +13,8 @@ An earlier release ignores that field, and searches as before.
 
 **Tests.** `LargeRestartStallTest.StallIsShortAt250Megabits`, which took 4.9 simulated seconds with 64 idle nodes, and `StallIsShortWithABlockServerAt250Megabits`.
 
+**A report that did not repeat.** A restart beside one broken link of a lock server was said to stall all nodes for 3.5 s. `BrokenLinkRestartTest` has all 18 such links, and stays within 3 s with and without this fix.
+
 **Cost.** None. The journals of dead nodes are searched as before, and one node still replays every record that is not at home.
 
 **Not repeated.** The real run: `NODE_COUNT=256 THREAD_COUNT=1 SAMPLE_COUNT=768000 CLUSTER_OPTIONS='--flush-latency 1ms' VOLUME_SIZE=16383G bench/growth DIRECTORY up fill=5120000 faults down`

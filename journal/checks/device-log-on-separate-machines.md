@@ -55,7 +55,7 @@ The added delay was the first suspect, wrongly. The second run's machines were o
 During the 4.59 and 3.89 s, both volumes slowed on all nodes for the same two seconds, which points to the array's machine. The 6.54 s are a wait for a file lock that ended when the node had mounted again.
 
 That makes the set-up the likely cause, but does not show it. The [earlier run](last-code.md#separate-machines) had at most 2.8 s, and no older build ran beside these.
-**The bound of 3 s is therefore unconfirmed on separate machines for this code.**
+The bound of 3 s was therefore unconfirmed on separate machines. A [later run](stalls-on-separate-machines.md) found the excess in the load's own queueing.
 
 ## Not covered
 
