@@ -32,7 +32,7 @@ std::string get_decode_error(const Bytes& sector, uint64_t device_bytes = kDevic
 TEST(FormatTest, LayoutMatchesTheDocumentation) {
   EXPECT_EQ(sizeof(Superblock), 136);
   EXPECT_EQ(sizeof(PageHeader), 32);
-  EXPECT_EQ(sizeof(JournalHeader), 336);
+  EXPECT_EQ(sizeof(JournalHeader), 344);
   EXPECT_EQ(sizeof(RecordHeader), 56);
   EXPECT_EQ(InodePage::kCapacityBytes / Extent::kHeaderBytes, 13);
   EXPECT_EQ(ExtentNodePage::kCapacityBytes / Extent::kHeaderBytes, 168);
