@@ -8,6 +8,8 @@
 
 **Fix.** After ENOSPC or EDQUOT the commit fails, and the next one writes the same group first. The header is written in the same way. Any other error still ends the server, because a restart replaces an image's log file.
 
+A second tester restarted the owner while the pool was full. Its start completes a torn group, which needs space, so the hosts still fenced each other. A start on a log area now waits up to a minute for that space, and reports progress to the standby.
+
 Writing the whole area once was rejected: it does not survive a snapshot.
 
 **Cost.** A header write is followed by a flush instead of having FUA, once for each checkpoint.

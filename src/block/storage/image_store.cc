@@ -19,6 +19,9 @@ Counter streamed_byte_counter("block.storage.streamed_bytes");
 constexpr uint64_t kEagerCommitBytes = 256 * kKibibyte;
 // A longer range may get a streamed write, which bypasses the log.
 constexpr uint64_t kMaxUnbackedRangeBytes = 128 * kKibibyte;
+// A signal cannot end this wait.
+constexpr std::chrono::seconds kMaxResumeSpaceWait(60);
+constexpr std::chrono::milliseconds kResumeRetryInterval(100);
 
 Result<std::unique_ptr<LogWriter>> open_log(File& log, File& image, BlockCache& cache,
                                             bool pads_first_lap,
@@ -33,7 +36,18 @@ Result<std::unique_ptr<LogWriter>> open_log(File& log, File& image, BlockCache& 
   spdlog::info("replayed {} bytes of {} in {} ms",
                head_position - reader->get_header().tail_position, log.get_path().string(),
                (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1));
-  return LogWriter::resume(log, image, *reader, head_position, pads_first_lap);
+  // Completing a torn group can need space. A standby would fence a host that exits for that, and
+  // then fail in the same way.
+  const auto deadline = std::chrono::steady_clock::now() + kMaxResumeSpaceWait;
+  while (true) {
+    auto writer = LogWriter::resume(log, image, *reader, head_position, pads_first_lap);
+    if (writer || writer.error().code != ENOSPC || log.get_kind() != FileKind::kLogArea ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return writer;
+    }
+    on_replay_progress();
+    std::this_thread::sleep_for(kResumeRetryInterval);
+  }
 }
 
 }  // namespace

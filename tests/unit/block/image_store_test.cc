@@ -661,6 +661,27 @@ TEST_F(ImageStoreTest, LogWithoutSpaceFailsCommitsOnlyUntilSpaceIsFreed) {
   }
 }
 
+// Bug 926. The group's parity is written and the group is not, so the next start completes it.
+TEST_F(ImageStoreTest, StartOnALogAreaWithoutSpaceReportsProgressAndWaits) {
+  LossyFile device(disk, "device", Bytes(kImageBytes + kMinLogBytes));
+  const auto area = open_log_area_file(device, {kImageBytes, kMinLogBytes, kMinLogBytes, 1});
+  store = require_value(ImageStore::create(device, area.get()));
+  const LogLayout layout(require_value(read_sector_struct<LogHeader>(*area, 0)));
+  device.set_allocated_bytes(kImageBytes + layout.get_file_offset(0));
+  ASSERT_TRUE(write(kDataOffset, Bytes(kBlockBytes, 1)));
+  EXPECT_EQ(get_error_code(commit()), ENOSPC);
+  store.reset();
+
+  int report_count = 0;
+  const auto report_progress = [&] {
+    if (++report_count == 5) {
+      device.set_allocated_bytes(UINT64_MAX);
+    }
+  };
+  EXPECT_TRUE(ImageStore::create(device, area.get(), {.on_replay_progress = report_progress}));
+  EXPECT_GE(report_count, 5);
+}
+
 TEST_F(ImageStoreTest, LogHeaderWithoutSpaceFailsCheckpointsOnlyUntilSpaceIsFreed) {
   open_store();
   // The header is the only part of the log that the checkpointer's thread writes.
