@@ -17,5 +17,5 @@ The rule assumes that no second process with a lock server's id has been the coo
 
 **Cost.** After a failover, a paused node can have half a lease instead of a whole one to verify the volume. A cluster without a standby is unchanged.
 
-**Remainder.** If a lock server is down too, the wait is a whole lease. Two other faults exceed the bound slightly and were not examined: a power loss of the array on a saturated machine, with 3.4 s,
+**Open.** If a lock server is down too, the wait is a whole lease: `NodeAndLockServerThatDieWithTheOwnerDoNotProlongTheFailover` is an expected failure. Two other faults exceed the bound slightly and were not examined: a power loss of the array on a saturated machine, with 3.4 s,
 and packet loss before Linux 6.15, with 3.3 s, which is TCP's backoff.

@@ -15,4 +15,4 @@ The `OwnerStays` cases, `ShortFaultsChangeNothing` and `FaultThatOutlastsAFailov
 
 **Cost.** With a standby, each node has one more connection, with 5 pings a second, and makes 2 refused connection attempts a second. One node's broken link now fences the owner, and all nodes rejoin.
 
-**Remainder.** A partial fault stalls callers for about 6 s. One that begins within a minute of a failover, and stays, still waits for an operator.
+**Open.** A partial fault stalls callers for about 6 s: `OwnerThatOneNodeCannotReachIsReplacedWithinTheStallLimit` is an expected failure. One that begins within a minute of a failover, and stays, still waits for an operator.

@@ -12,15 +12,17 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 - 481: [A node behind a very slow link stalls others for more than 3 s (partly open)](481-very-slow-link-stalls-others.md)
 - 627: [An outage of over 2 minutes makes Dovecot reuse UIDs](627-long-outage-reuses-uids.md)
 - 715: [A lock was lost for another range of its file, or for a collision of hashes](715-inexact-record-loses-lock.md)
+- 716: [A process that may have lost a lock gets EIO until it exits](716-bystander-of-a-lost-lock-gets-eio.md)
 - 721: [A write of many segments was torn, and other appends could land inside a long one](721-split-writes.md)
-- 729: [A directory's times after a clock that was ahead (partly fixed)](729-directory-times-after-a-wrong-clock.md)
 - 731: [Three results that ext4 would not give](731-differences-from-ext4.md)
 - 738: [One unwritable block, or full thin storage, stalls all nodes](738-unwritable-storage-stalls-all-nodes.md)
+- 741: [A failover with a dead node stalled for more than 3 s](741-failover-with-a-dead-node.md)
+- 743: [The standby did not replace an owner that had half failed](743-standby-keeps-a-half-failed-owner.md)
 - 747: [Two faults of lock servers or their links make callers wait without bound](747-calls-wait-for-lock-servers.md)
 - 748: [A listing blocks changes of its directory](748-listing-blocks-changes.md)
 - 761: [`snapshot create` failed on a fragmented image, and needs much free space (open in part)](761-snapshot-needs-time-and-space.md)
-- 766: [A truncation returned while another kernel had the old size](766-truncation-misses-busy-kernel.md)
 - 886: [After a writer's crash, a stat of a very large directory stalls for more than 3 s](886-stat-scans-after-a-crash.md)
+- 975: [Writes from mappings of each other stall truncations](975-crossed-page-faults-stall-truncations.md)
 
 ## Fixed, refused or settled as a limit
 
@@ -344,20 +346,19 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 712 | [A crash of the node's process failed the writes beyond 32 MiB](712-crash-fails-large-writes.md) |
 | 713 | [Listings beyond 16 MiB gave EIO after a crash if `/tmp` was full](713-listing-with-full-temporary-directory.md) |
 | 714 | [A crash, a forced reload or a short pause killed lock holders](714-node-fault-kills-lock-holders.md) |
-| 716 | [After a new mount, a process that had not held a lock got EIO until it exited](716-bystander-of-a-lost-lock-gets-eio.md) |
 | 725 | [The node's helper threads needed a path to its mount, and kept it busy](725-helpers-need-the-mount.md) |
 | 726 | [The unlink of an open file needed space](726-unlink-of-an-open-file-needs-space.md) |
+| 729 | [A directory's times after a clock that was ahead (the ctime is fixed, the mtime is a limit)](729-directory-times-after-a-wrong-clock.md) |
 | 733 | [Behind a lost chunk header, a repair took file data for metadata](733-repair-accepts-forged-pages.md) |
 | 737 | [One damaged page stopped the recovery of a whole journal](737-unreplayable-page-stops-recovery.md) |
 | 740 | [A starved node kept its lease and stalled others](740-starved-node-stalls-others.md) |
-| 741 | [A failover with a dead node stalled for more than 3 s](741-failover-with-a-dead-node.md) |
-| 743 | [The standby did not replace an owner that had half failed](743-standby-keeps-a-half-failed-owner.md) |
 | 744 | [A standby whose device rejects writes fenced the owner](744-standby-with-an-unwritable-device.md) |
 | 745 | [An owner that stopped cleanly was fenced if its final sync was slow](745-slowly-stopping-owner-is-fenced.md) |
 | 746 | [The power fence turned off a healthy node of an older protocol](746-power-fence-during-an-upgrade.md) |
 | 749 | [A node with many open files was slow after a restart](749-slow-node-after-a-restart.md) |
 | 760 | [`reload` exited with 0 for a wrong key or address](760-reload-with-wrong-key.md) |
 | 765 | [`open(O_CREAT)` followed a removed symbolic link, or gave ESTALE](765-restarted-create.md) |
+| 766 | [A truncation returned while another kernel had the old size](766-truncation-misses-busy-kernel.md) |
 | 771 | [A failed thread start ended the notifier, and a delayed read refused a current image](771-failed-thread-start-and-false-refusal.md) |
 | 773 | [Two leads about the fence of a host](773-reservation-leads.md) |
 | 800 | [A walk could wait for tens of seconds in a directory that never stops moving](800-walk-starves-in-a-moving-directory.md) |
@@ -391,10 +392,12 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 928 | [An interrupted replay left an earlier view record in place](928-interrupted-replay-reverts-the-view-record.md) |
 | 929 | [The manual's restore of a mailbox restored nothing, or gave wrong keywords](929-mailbox-restore-misses-messages.md) |
 | 930 | [On a slow link, the scan of a large directory fenced its own node again and again](930-scan-fences-its-own-node.md) |
+| 931 | [Two late replies made a healthy lock server hand over its shards](931-two-late-replies-remove-a-server.md) |
 | 940 | [A standby served a restored copy beside the live owner](940-standby-serves-a-restored-copy.md) |
 | 941 | [A standby listened on the other host's address](941-standby-binds-the-other-address.md) |
 | 942 | [A standby kept its old timeout after a change of the lease](942-standby-keeps-an-old-lease.md) |
 | 943 | [A path that failed during the preempt ended the failover for good](943-interrupted-preempt.md) |
+| 945 | [A full thin pool made the standby fence the healthy owner](945-full-pool-fences-the-owner.md) |
 | 950 | [Removals gave ENOSPC on an empty volume while a node was paused](950-kept-orphans-fill-the-table.md) |
 | 951 | [The `rmdir` of an emptied large directory took 2 to 4 s for each million former entries](951-rmdir-merges-one-bucket-at-a-time.md) |
 | 952 | [Idle watches kept the lock servers busy](952-idle-watches-load-the-lock-servers.md) |
@@ -403,6 +406,7 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 960 | [A mounted node that was refused hung without a report](960-refused-node-raises-no-alert.md) |
 | 961 | [A call could wait for good without a report](961-stalled-call-raises-no-alert.md) |
 | 962 | [An unreadable sector gave EIO without an alert](962-unreadable-sector-raises-no-alert.md) |
+| 963 | [A former lock holder that had used a lease was accepted after a new mount](963-lease-removes-the-mark.md) |
 | 970 | [A write returned success and stored nothing if its thread had the ID of an earlier writer](970-reused-thread-id-drops-write.md) |
 | 971 | [971 to 973: an operation of io_uring was taken for an unrelated system call, and data was lost](971-io-uring-task-work.md) |
 | 974 | [A rename gave EEXIST for a source that had been removed, after an earlier call's restart](974-earlier-restart-counts-against-a-rename.md) |
@@ -422,18 +426,18 @@ From reading, or seen once. None has a test.
   After a local write and `remount,ro`, a remote `chmod` may deny a caller with capabilities (79).
 - **Recovery:** sparse restores (5) and the repair of a stale directory page (94) rely on clocks.
   In the simulator, 1,024 mounts that start in new directories of a grown volume stall for 3 s (5).
-- **Restarts:** two steps of the recovery of requests have no test (7).
+- **Restarts:** two steps of the recovery of requests have no test (7). Twice under kills, a long append returned short although no other followed it.
 - **Locks:** a new coordinator may restart the 15 leases of a silent node. On Linux 6.1, an idle `flock` holder still ran 2 s after its restarted node had answered others; its own calls are checked. Dovecot once logged "duplicate transaction log sequence" after a pause.
 - **Mail:** kills of node processes, which kill lock holders, damaged Dovecot's mdbox and mbox files. So did kills of its sessions on a local disk.
   After kills of supervisors, Dovecot once logged "UIDs not ordered" and changed a UID; the harness may have removed a live lock file.
 - **Space:** a refused mount of its id may make a node that is cut off count as exited, which shortens the time that its unlinked files are kept (23). A node in a crash loop may postpone freeing on a full volume.
   93 may remain without `FUSE_NOTIFY_PRUNE`.
 - **Storage:** a damaged progress sector made the block server refuse the current image. A blocked iSCSI path may delay a takeover, since the paths are tried in turn. `import` clamps times after 2262 without an error.
-  A delayed read of the view record may log a false "volume lacks writes".
+  An open, unlinked file whose inode is quarantined gave ESTALE instead of EIO. Names that a repair restores from the quarantine may lack the inode's generation. A copy with the original's image name may share its catalog of snapshots.
 - **Stalls:** one node's link to the coordinator with a round trip of 0.8 to 0.95 s stalled others for up to 7 s on a loaded machine (481), and at 1.4 s that node was once fenced. Two runs with 16 nodes on a few shared cores stalled for 7.0 and 9.9 s (36).
   On overloaded separate machines, faults of a node stalled the others for [3.05 to 6.5 s](../checks/device-log-on-separate-machines.md), ten times; no earlier commit ran beside it. With 256 nodes, some batches took [6 s without a fault](../scale.md).
-- **Log area:** an [older stamp on 4 KiB sectors](../log-area.md), and a salvage after two damages (922).
-- **Operation:** the mount helper polls `findmnt` every 50 ms, which took over 30 s of CPU in a loaded emulator. `status` cannot see a hung node that still sends heartbeats. A failed thread start in `tandemfs-notify` ends the node.
+- **Log area:** a salvage after two damages (922).
+- **Operation:** the mount helper polls `findmnt` every 50 ms, which took over 30 s of CPU in a loaded emulator.
 - **From the [unreleased rewrite](../hot-path-rewrite/README.md):** 2 of 720,000 directory renames gave a wrong ENOENT, and separate machines stalled for 3.2 s.
   Whether the product shares those causes is unknown.
 

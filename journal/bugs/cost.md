@@ -78,3 +78,17 @@ The steal time varied twentyfold and decides the rates, so they show neither a g
 | Onto one name, unbound, on a quiet host | 4,787; 4,673; 4,828 | 4,738; 4,914; 5,082 |
 
 At equal steal time, a `continuous` node takes 5 to 9% more CPU time. The fixes were not measured one by one. The compiler profile has not been updated, so each changed function has lost its own.
+
+## The fixes at the limits
+
+1c61dbca and 20d3a8c7 ran alternately, three times each: 64 bound nodes with 8 mounts, and 50,000 entries. All runs are listed, in order. The third pair had the most steal time.
+
+| | 1c61dbca | 20d3a8c7 |
+| --- | --- | --- |
+| Image file, `continuous`, deliveries/s | 34,425; 34,672; 26,785 | 32,628; 31,461; 27,502 |
+| A node's CPU time for each, µs (steal) | 456 (1); 453 (1); 524 (84) | 482 (1); 479 (2); 547 (32) |
+| Raw device with a standby, `stoppable`, deliveries/s | 19,787; 17,009; 14,497 | 19,014; 16,307; 15,595 |
+| A node's CPU time for each, µs (steal) | 715 (2); 785 (22); 855 (121) | 749 (3); 824 (36); 852 (39) |
+
+In the two quiet pairs the image loses 5 and 9%, and the device 4%. An earlier set, whose rates were not kept, had a node at 467, 505 and 447 µs against 465, 471 and 469.
+The fixes were not measured one by one, and the compiler profile is that of the older code.

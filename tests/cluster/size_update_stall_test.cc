@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/mapping_fixture.h"
+#include "known_bugs/known_bug.h"
 
 namespace tandemfs {
 namespace {
@@ -35,6 +36,40 @@ TEST_F(TruncatedMappingTest, MappingsStallNoTruncationOnTwoNodes) {
   for (const char* node : {"node-0", "node-1"}) {
     EXPECT_EQ(query_counter(node, "fuse.size_update_timeouts"), 0) << node;
   }
+}
+
+// Each write holds one file's i_rwsem while it waits for a page of the other.
+TEST_F(TruncatedMappingTest, WritesFromMappingsOfEachOtherStallNoTruncation) {
+  static constexpr const char* kScript = R"(
+import ctypes, mmap, os, random, sys, time
+library = ctypes.CDLL(None)
+library.mmap.restype = ctypes.c_void_p
+target, source = (os.open(path, os.O_RDWR) for path in sys.argv[1:])
+size, offset = ctypes.c_size_t(32768), ctypes.c_long(0)
+is_writer = os.fork() == 0
+end_time = time.monotonic() + 3
+while time.monotonic() < end_time:
+    if is_writer:
+        pages = ctypes.c_void_p(library.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE, source, offset))
+        library.pwrite(target, pages, size, offset)
+        library.munmap(pages, size)
+    else:
+        os.ftruncate(target, random.choice([100, 5000, 30000, 70000]))
+if not is_writer:
+    os.wait()
+)";
+  const std::array<std::string, 2> names = {"first", "second"};
+  for (const std::string& name : names) {
+    write_file(get_mount(0) / name, std::string(70000, 'x'));
+  }
+  run_in_parallel(4, [&](size_t index) {
+    const Path mount = get_mount(index / 2);
+    run_checked_command(
+        {"python3", "-c", kScript, mount / names.at(index % 2), mount / names.at(1 - index % 2)});
+  });
+  EXPECT_INTERMITTENT_BUG(975, query_counter("node-0", "fuse.size_update_timeouts") +
+                                       query_counter("node-1", "fuse.size_update_timeouts") ==
+                                   0);
 }
 
 // The parameter is the root's owner. The kernel asks for the ACL unless that is the caller.

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "block/storage/volume_ownership.h"
+#include "known_bugs/known_bug.h"
 #include "membership/standby_monitor.h"
 #include "test_cluster.h"
 
@@ -138,6 +139,20 @@ TEST_P(StandbyMonitorTest, OwnerThatMostNodesCannotReachIsReplaced) {
 TEST_P(StandbyMonitorTest, OwnerThatOneNodeCannotReachIsReplaced) {
   cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
   EXPECT_TRUE(wait_for_failover(20s));
+}
+
+TEST_P(StandbyMonitorTest, OwnerThatOneNodeCannotReachIsReplacedWithinTheStallLimit) {
+  cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
+  const bool is_in_time = is_failover_in_time(20s);
+  EXPECT_KNOWN_BUG(743, is_in_time);
+}
+
+TEST_P(StandbyMonitorTest, NodeAndLockServerThatDieWithTheOwnerDoNotProlongTheFailover) {
+  cluster.get_array().kill();
+  cluster.get_node(0).process->kill(KillMode::kHost);
+  cluster.get_server(cluster.disk.get_view().coordinator).process->kill(KillMode::kHost);
+  const bool is_in_time = is_failover_in_time(20s);
+  EXPECT_KNOWN_BUG(741, is_in_time);
 }
 
 TEST_P(StandbyMonitorTest, OwnerThatCannotWriteIsReplaced) {

@@ -1,0 +1,23 @@
+# Independent tests of the log area, the core and the tools
+
+Three testers had 1c61dbca for about an hour, beside five developers on one machine with loads of 50 to 440. No stall could be judged. Two more then read the fixes and tried to break them.
+Each find ran the unchanged programs, and passed with its trigger left out.
+
+## First testers
+
+| Part | Finds | Without a find |
+| --- | --- | --- |
+| Block server | 926, 927, 928, 943, 982, and the misleading error 983. Two lost fsynced data | 40 failovers and power faults; 746 replays with read errors; 24 growths under faults; 11 upgrades of crashed volumes of 502501e2; about 30 damaged pages, at least 6 with a quarantine during a live replay |
+| Core | 970 to 973. Each lost data with no fault, and two were regressions of the fix of 721 | The table below. 228 mixed faults; 58 frozen clocks with 97,000 queries, whose control in `continuous` did give stale answers; 4.7 million operations in up to 8 time slices; 29,000 vectored appends under faults |
+| Tools | 925, 929, 940 to 942, 960 to 962, 980, 981, 984, 985. Most show that an earlier fix had not covered its kind | 6 rolling upgrades under load; 14 snapshots of a raw device; 156 migrations; 27 variants of the configuration file; 67 signals during Maildir deliveries, with 3,541 messages |
+
+Recorded workloads of directory moves, races, a comparison with a local filesystem, and file locks had no violation:
+
+| Clock mode | Kills | Reloads | Records, thousands |
+| --- | --- | --- | --- |
+| `stoppable` | 1,044 | 1,036 | 579; 365; 164; 100 |
+| `continuous` | 907 | 871 | 718; 416; 193; 98 |
+
+The tester's harness cut the comparison short in 9 of 24 runs. Two soaks with signals timed out, probably on a stale lock of Dovecot, which the harness did not restart.
+
+Not tested: NVMe, an exhausted `fs.aio-max-nr`, more than 8 time slices, the detection of a node's exit, fstab, and the power fence beside a copy.
