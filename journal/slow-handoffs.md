@@ -14,7 +14,7 @@ The bound leaves little room. A lease ends 2 s after the last heartbeat, so a ru
 
 | Rule | Steps that count | Limit |
 | --- | --- | --- |
-| Over all revocations and broadcasts | A stall or a round trip of L / 8 | 5 L / 8 |
+| Over all revocations and broadcasts | A stall of L / 8, or a round trip of L / 4 | 5 L / 8 |
 | For one unanswered revocation | A stall or a round trip of L / 20 | 7 L / 8 |
 
 One stall counts as at most L / 2, and running without a delay deducts four times its duration. Waits for the array or for a dead third node are no stalls, so they count for nothing.
@@ -45,7 +45,7 @@ It does not limit the rate of a single link, or inject two faults. 25 cases may 
 | The coordinator stops renewing after late heartbeats of a node that others wait for | On paper. The catch-up of [36](bugs/36-long-stalls.md#the-slow-node) makes every heartbeat of a busy node late |
 | The node abandons whenever it has been awaited for a lease on a link slower than the others' | On paper. Under the main job a node is always awaited, so a round trip of 25 ms would fence it every 2 s |
 | The coordinator counts a lease from its previous reply, and shortens the grant | On paper. The trusted lease would need the same correction. Dropping the one overdue heartbeat needs no new safety rule |
-| Only round trips of L / 4 count for the first rule, and only for L / 2 after their reply | On real links of 128 to 256 kbit/s, 4 of 6 faults still stalled others for 3.5 to 4.0 s. Now none of 6 did |
+| A round trip of L / 8 counts for the first rule | Built and undone. On real links of 128 to 256 kbit/s, none of 6 faults stalled others for over 3 s, against 2 of 6 now. But a node with a steady 0.3 to 0.4 s abandoned its admission for one handoff, and could not connect again. An independent tester saw that in the code |
 | One limit of 5 L / 8 for both rules | It fenced a node with a round trip of 220 ms, whose revocation took six round trips |
 
 ## What failed
@@ -57,4 +57,4 @@ It does not limit the rate of a single link, or inject two faults. 25 cases may 
 
 A timer of 20 ms while others use the node's locks, and of 100 ms otherwise. Two counter updates and two reads of the iteration's time for each revocation. 8 more bytes in each heartbeat and reply.
 The longest pause that a node survives is one round trip shorter. Two pauses of 0.7 s with less than about 40 ms between them now cost a rejoin if others wait, and so do two of 1 s with 190 ms.
-A node with a round trip above about 0.25 s cannot connect again, so once it has abandoned its admission, its callers wait until the link is faster.
+A node with a round trip of 0.4 s cannot connect again within its timeouts. If it abandons its admission, at 0.5 s or for one revocation that takes 7 L / 8, its callers wait until the link is faster.

@@ -9,21 +9,23 @@ A round trip of 0.8 s to the lock server had the same effect.
 
 **Fix.** The node [gives up its admission](../slow-handoffs.md) when others wait for its link, and a heartbeat that has waited in a queue renews nothing.
 
-**Tests.** `ImpairedNodeTest.NodeWithAVeryLongRoundTripStallsOthersNoLongerThanADeadOne` and `LinkFaultTest`. `NoNodeIsFencedIfAllAreEquallySlow` and `SlowNodeThatNobodyAwaitsIsNotFenced` check the other direction.
+**Tests.** `ImpairedNodeTest.NodeWithAVeryLongRoundTripStallsOthersNoLongerThanADeadOne` and `LinkFaultTest`. `NoNodeIsFencedIfAllAreEquallySlow` and the three tests with `IsNotFenced` in their names check the other direction.
 
-**On real mounts,** with `--concurrent-faults 1 --faults 8` and seeds 5 and 6, once each on a loaded machine:
+**On real mounts,** with `--concurrent-faults 1 --faults 8` and seeds 5 and 6, once each:
 
 | Rate, kbit/s | Longest stall of each fault, s |
 | --- | --- |
-| 128 to 256 | 2.1; 2.2; 2.2; 2.3; 2.5; 2.7 |
-| 512 to 1,024 | 2.7; **3.5; 4.5; 4.8; 5.9** |
-| 2,048 to 4,096 | 0.8; 1.1; 1.3; 1.7; 2.0 |
+| 128 to 256 | 2.2; 2.3; 2.6; 2.6; **4.0; 5.0** |
+| 512 to 1,024 | 2.4; 2.5; **3.6; 4.1; 4.2** |
+| 2,048 to 4,096 | 1.1; 1.2; 2.1; 2.3; 2.3 |
+
+So the original reproduction still fails. Runs with earlier limits had stalls of up to 5.9 and 7.9 s.
 
 ## What stays open
 
 | Case | Stall | Why | Expected failure |
 | --- | --- | --- | --- |
 | A walk through 96 directories of a node at 200 kbit/s | 5.4 s | Each lookup takes 56 ms, and no process knows that they are one call | `NodeWithVeryLowBandwidthStallsOthersNoLongerThanADeadOne` |
-| A loaded node at about 1 Mbit/s or less | Up to 5.9 s | In the real case that was traced, directory moves needed many handoffs at a round trip of 20 to 140 ms. That looks like a steady load of short calls | `LinkFaultTest` |
+| A loaded node at about 1 Mbit/s or less | See above | In the real case that was traced, directory moves needed many handoffs at a round trip of 20 to 140 ms. That looks like a steady load of short calls | `LinkFaultTest` |
 | A round trip of 0.9 s, and 20 ms on all other links | 3.6 s | The replay takes 27 round trips | `LinkFaultTest` |
 | Only the link to the block server has a round trip of 0.9 to 2 s | Up to 6.0 s | A node that streams large writes to a saturated array measures the same, and must not be fenced | `LinkFaultTest` |

@@ -1,6 +1,7 @@
 #include "block/paced_device.h"
 
 #include <algorithm>
+#include <boost/scope_exit.hpp>
 
 namespace tandemfs {
 namespace {
@@ -39,39 +40,36 @@ Task<Status> PacedDevice::write(uint64_t offset, ByteSpan data, Durability durab
 }
 
 Task<Status> PacedDevice::transfer_range(DiskRange range, PartFunction transfer_part) {
-  // Counts a part as in flight until it has completed or been cancelled.
-  const auto release_part = [this](const DiskRange* part) {
-    bytes_in_flight_ -= part->length;
-    completions_.notify_all();
-    delete part;
-  };
-  using PartInFlight = std::unique_ptr<const DiskRange, decltype(release_part)>;
-  Status first_error;
-  const auto run_part = [&](PartInFlight part) -> Task<> {
+  Status result;
+  const auto run_part = [&](DiskRange part) -> Task<> {
+    bytes_in_flight_ += part.length;
+    BOOST_SCOPE_EXIT_ALL(&) {
+      bytes_in_flight_ -= part.length;
+      completions_.notify_all();
+    };
     const Instant start_time = get_time();
     const uint64_t initial_bytes = completed_bytes_;
-    Status status = co_await transfer_part(*part);
-    completed_bytes_ += part->length;
-    update_window(part->length, completed_bytes_ - initial_bytes, get_time() - start_time);
-    if (first_error) {
-      first_error = std::move(status);
+    Status status = co_await transfer_part(part);
+    completed_bytes_ += part.length;
+    update_window(part.length, completed_bytes_ - initial_bytes, get_time() - start_time);
+    if (result) {
+      result = std::move(status);
     }
   };
   TaskScope parts;
   const uint64_t end_address = range.address + range.length;
-  for (uint64_t address = range.address; address < end_address && first_error;) {
+  for (uint64_t address = range.address; address < end_address && result;) {
     while (bytes_in_flight_ >= window_bytes_) {
       co_await completions_.wait();
     }
     // A write must not be split within a block.
     const uint64_t part_end =
         std::min(round_down(address + window_bytes_ / kPartsPerWindow, kBlockBytes), end_address);
-    bytes_in_flight_ += part_end - address;
-    parts.spawn(run_part({new DiskRange{address, part_end - address}, release_part}));
+    parts.spawn_inline(run_part({address, part_end - address}));
     address = part_end;
   }
   co_await parts.join();
-  co_return first_error;
+  co_return result;
 }
 
 // `delivered_bytes` have completed during `latency`, so the link has at least that rate. The window

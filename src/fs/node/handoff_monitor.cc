@@ -24,7 +24,9 @@ struct HandoffTiming {
   Duration idle_interval = lease / 20;
   Duration sample_interval = lease / 100;
   Duration slow_step = lease / 20;
-  Duration long_step = lease / 8;
+  Duration long_stall = lease / 8;
+  // A node with half of this may be unable to connect again, but can still serve its callers.
+  Duration long_round_trip = MembershipTiming{lease}.long_round_trip;
   // Below both limits, so that a node survives any single pause within its lease.
   Duration max_sample_time = lease / 2;
   // These leave time for the abandonment to arrive, and for the replay, within 1.5 leases.
@@ -53,11 +55,12 @@ Task<Error> wait_for_slow_handoffs(LockClient& locks, const MembershipClient& me
         round_trip < timing.slow_step ? Duration() : (was_link_slow ? interval : round_trip);
     const Duration lost_time = std::min(std::max(stall, link_time), timing.max_sample_time);
     const bool is_step_slow = std::max(stall, round_trip) >= timing.slow_step;
-    const bool is_step_long = std::max(stall, round_trip) >= timing.long_step;
+    const bool is_step_long = stall >= timing.long_stall || round_trip >= timing.long_round_trip;
     const LockDemand demand = locks.sample_demand();
 
     if (is_step_long) {
-      pending_time = std::min(pending_time + lost_time, timing.max_sample_time);
+      pending_time =
+          std::min({pending_time + lost_time, std::max(stall, round_trip), timing.max_sample_time});
     }
     if (demand != LockDemand::kNone) {
       demand_time = get_time();

@@ -144,6 +144,26 @@ TEST_F(ImpairedNodeTest, NoNodeIsFencedIfAllAreEquallySlow) {
   EXPECT_TRUE(wait_for_call(start_call(1, resolve_path(1, kDepth))));
 }
 
+TEST_F(ImpairedNodeTest, SlowNodeIsNotFencedForOneHandoff) {
+  const InodeId file = create_file(0, root, "file", "content");
+  simulator.get_network().set_queue_delay("node0", 150ms);
+  simulator.run_for(3s);
+  ASSERT_TRUE(write(0, file, 0, "changed"));
+  EXPECT_EQ(read(1, file), "changed");
+  simulator.run_for(3s);
+}
+
+// It could not connect again within its timeouts.
+TEST_F(ImpairedNodeTest, NodeWithARoundTripOf400MillisecondsIsNotFencedForAWalk) {
+  constexpr int kDepth = 12;
+  create_path(kDepth);
+  simulator.get_network().set_queue_delay("node0", 200ms);
+  const PendingCall call = start_call(1, resolve_path(1, kDepth));
+  ASSERT_TRUE(wait_for_call(call));
+  EXPECT_LE(call->duration / 1ms, kMaxStall / 1ms);
+  EXPECT_TRUE(wait_for_call(start_create(0, root, "message"), 20s));
+}
+
 TEST_F(ImpairedNodeTest, SlowNodeThatNobodyAwaitsIsNotFenced) {
   simulator.get_network().set_queue_delay("node0", 400ms);
   simulator.run_for(30s);
