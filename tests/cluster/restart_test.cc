@@ -531,8 +531,9 @@ TEST_F(RestartTest, OnlyACallThatRanInEachCrashedProcessGivesEagain) {
   for (; crash_count < 10 && wait_for_result(early_call, 0s) == kStillBlocked; ++crash_count) {
     crash_node_process("node-0", SIGALRM);
     EXPECT_TRUE(wait_until([&] {
+      // The first request is the repeated INIT, which precedes the inherited calls.
       return wait_for_result(early_call, 0s) != kStillBlocked ||
-             query_counter("node-0", "fuse.requests") > 0;
+             query_counter("node-0", "fuse.requests") > 1;
     }));
   }
   EXPECT_GE(crash_count, 5);

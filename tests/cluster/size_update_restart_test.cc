@@ -67,6 +67,31 @@ TEST_F(SizeUpdateRestartTest, RestartUpdatesEachIdleOpenFileOnce) {
   EXPECT_LT(count_updates(), 2 * kIdleFileCount);
 }
 
+TEST_F(SizeUpdateRestartTest, FilesThatGrewDuringARestartHaveTheirSizeAtTheFirstCall) {
+  constexpr size_t kIdleFileCount = 800;
+  constexpr size_t kGrownFileCount = 8;
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  std::vector<FileDescriptor> files(kIdleFileCount);
+  run_in_parallel(10, [&](size_t thread) {
+    for (size_t index = thread; index < files.size(); index += 10) {
+      files[index] = open_file(get_mount(0) / std::to_string(index), O_RDWR | O_CREAT);
+    }
+  });
+  // The appends return once the node has been fenced, so no announcement reaches it.
+  pause_process("node-0");
+  for (size_t index = 0; index < files.size(); index += files.size() / kGrownFileCount) {
+    write_file(get_mount(1) / std::to_string(index), "data");
+  }
+  crash_node_process("node-0");
+  get_status(get_mount(0));
+  for (size_t index = 0; index < files.size(); index += files.size() / kGrownFileCount) {
+    struct statx status{};
+    ASSERT_EQ(
+        statx(files[index].get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status), 0);
+    EXPECT_EQ(status.stx_size, 4) << index;
+  }
+}
+
 TEST_F(SizeUpdateRestartTest, CallsAfterARestartQueueBehindFewUpdatesOfIdleFiles) {
   constexpr size_t kHolderCount = 10;
   constexpr size_t kFilesPerHolder = 400;

@@ -464,6 +464,19 @@ void KernelSize::restore_append_offsets(SizeBounds append_offsets) {
   awaits_restored_update_ = true;
 }
 
+Task<> KernelSize::correct_restored_size() {
+  const auto correct_size = [this]() -> Task<> {
+    const Result<Attributes> attributes = co_await file_system_.get_attributes(node_.inode);
+    if (attributes && attributes->size > append_offsets_.min) {
+      co_await store_size(attributes->size, /*needs_update=*/true, get_time() + kKernelLockTimeout);
+    }
+    if (attributes && attributes->size < append_offsets_.max) {
+      request_update();
+    }
+  };
+  co_await tasks_.run(correct_size());
+}
+
 Task<> KernelSize::update_restored_size() {
   if (std::exchange(awaits_restored_update_, false)) {
     co_await tasks_.run(update_size_if_stale());

@@ -35,6 +35,9 @@ class KernelSize final : public KernelFile {
   // An earlier process has recorded only `append_offsets` of the size. update_restored_size must
   // follow. A request that depends on the size does not wait for that, and starts its own update.
   void restore_append_offsets(SizeBounds append_offsets);
+  // Raises the kernel's size if the file has outgrown those offsets, for which no request need be
+  // served. Starts an update if it may have shrunk.
+  Task<> correct_restored_size();
   // The object may be destroyed meanwhile.
   Task<> update_restored_size();
   bool awaits_restored_update() const { return awaits_restored_update_; }

@@ -5,6 +5,16 @@ namespace {
 
 // Each update starts a thread and makes requests, and a caller's request queues behind all of them.
 constexpr size_t kMaxRestoredUpdateCount = 4;
+constexpr size_t kMaxRestoredReadCount = 256;
+// Without any progress. The remaining inodes are then locked by a failed node, and other calls must
+// not wait for its recovery.
+constexpr Duration kCorrectionTimeout = std::chrono::seconds(2);
+
+struct Corrections {
+  std::vector<NodeId> unstarted_nodes;
+  size_t unfinished_count = 0;
+  WaitQueue finished;
+};
 
 }  // namespace
 
@@ -36,7 +46,30 @@ void KernelSizes::restore_sizes(const std::map<NodeId, SizeBounds>& append_offse
     get_size(node).restore_append_offsets(offsets);
     restored_nodes_.push_back(node);
   }
-  while (restore_scope_.get_task_count() < kMaxRestoredUpdateCount) {
+}
+
+Task<> KernelSizes::resume_updates() {
+  const auto correct_sizes = [](KernelSizes& sizes, std::shared_ptr<Corrections> state) -> Task<> {
+    while (!state->unstarted_nodes.empty()) {
+      KernelSize* const size = sizes.find_size(state->unstarted_nodes.back());
+      state->unstarted_nodes.pop_back();
+      if (size != nullptr) {
+        co_await size->correct_restored_size();
+        co_await sleep_for(Duration::zero());  // Cached inodes must not delay the heartbeats.
+      }
+      --state->unfinished_count;
+      state->finished.notify_all();
+    }
+  };
+  const auto state = std::make_shared<Corrections>();
+  state->unstarted_nodes = restored_nodes_;
+  state->unfinished_count = restored_nodes_.size();
+  for (size_t index = 0; index < std::min(restored_nodes_.size(), kMaxRestoredReadCount); ++index) {
+    restore_scope_.spawn(correct_sizes(*this, state));
+  }
+  while (state->unfinished_count > 0 && co_await state->finished.wait_for(kCorrectionTimeout)) {
+  }
+  for (size_t index = 0; index < kMaxRestoredUpdateCount; ++index) {
     restore_scope_.spawn(update_restored_sizes());
   }
 }

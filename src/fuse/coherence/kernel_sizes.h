@@ -30,9 +30,11 @@ class KernelSizes {
   // Requires that `node` is open.
   KernelSize& get_size(NodeId node) { return *sizes_.at(node); }
 
-  // Restores the append offsets of open files, and updates their sizes and owners in the
-  // background.
+  // Restores the append offsets of open files. resume_updates must follow.
   void restore_sizes(const std::map<NodeId, SizeBounds>& append_offsets);
+  // Precedes the first request. Returns when the kernel has the size of each of those files that
+  // has grown meanwhile. All their sizes and owners are then updated in the background.
+  Task<> resume_updates();
 
   // The kernel may take `attributes` from a reply.
   void record_reply(NodeId node, const Attributes& attributes);

@@ -283,6 +283,7 @@ Task<std::vector<RepeatedRequest>> resume_connection(MountContext& context,
   for (RequestRecord* const request : committed_removals) {
     context.handlers.spawn_inline(finish_committed_removal(context, *request));
   }
+  co_await context.kernel_sizes.resume_updates();
   co_return repeated_requests;
 }
 
