@@ -398,11 +398,13 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 942 | [A standby kept its old timeout after a change of the lease](942-standby-keeps-an-old-lease.md) |
 | 943 | [A path that failed during the preempt ended the failover for good](943-interrupted-preempt.md) |
 | 945 | [A full thin pool made the standby fence the healthy owner](945-full-pool-fences-the-owner.md) |
+| 946 | [One node with a slow link made the standby fence the healthy owner](946-slow-node-fences-the-owner.md) |
 | 950 | [Removals gave ENOSPC on an empty volume while a node was paused](950-kept-orphans-fill-the-table.md) |
 | 951 | [The `rmdir` of an emptied large directory took 2 to 4 s for each million former entries](951-rmdir-merges-one-bucket-at-a-time.md) |
 | 952 | [Idle watches kept the lock servers busy](952-idle-watches-load-the-lock-servers.md) |
 | 953 | [On a full volume, every node took its own turn to find no space](953-nodes-take-turns-to-find-no-space.md) |
 | 954 | [Scans and renames of one directory took a turn for each node](954-scans-and-renames-alternate.md) |
+| 955 | [After a restart, the kernel had an old size while the node already served calls](955-stale-size-after-a-restart.md) |
 | 960 | [A mounted node that was refused hung without a report](960-refused-node-raises-no-alert.md) |
 | 961 | [A call could wait for good without a report](961-stalled-call-raises-no-alert.md) |
 | 962 | [An unreadable sector gave EIO without an alert](962-unreadable-sector-raises-no-alert.md) |

@@ -25,9 +25,13 @@ Duration BlockHostProber::get_owner_silence() {
 
 Task<> BlockHostProber::probe_host(Endpoint endpoint, Instant& refusal_time) {
   for (;; co_await sleep_for(timing_.standby_timeout / 2)) {
+    const Instant start_time = get_time();
     const auto client = co_await BlockClient::connect(network_, endpoint, timing_.standby_timeout);
     const int error_code = client ? 0 : client.error().code;
-    refusal_time = error_code == ECONNREFUSED ? get_time() : Instant::min();
+    // A refusal takes one round trip, and a handshake about five. After a slower refusal, that host
+    // would seem silent too once it serves.
+    const bool is_timely = get_time() - start_time <= timing_.standby_timeout / 8;
+    refusal_time = error_code == ECONNREFUSED && is_timely ? get_time() : Instant::min();
     // An owner of another protocol version or with another key has not failed.
     if (error_code == EPROTONOSUPPORT || error_code == EACCES) {
       silence_start_time_ = clock_.get_elapsed();

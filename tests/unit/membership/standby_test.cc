@@ -205,6 +205,18 @@ TEST_P(StandbyMonitorTest, OwnerStaysIfAnotherNodeCannotReachTheStandby) {
   expect_no_takeover();
 }
 
+// Bug 946. A refusal takes one round trip, and the handshake with the owner several.
+TEST_P(StandbyMonitorTest, OwnerStaysIfANodeIsEquallySlowToBothHosts) {
+  const std::string node_host = TestCluster::get_node_host(0);
+  cluster.network.partition(kOwnerHost, node_host);
+  cluster.run_for(1500ms);
+  cluster.network.heal_all();
+  for (const char* host : {kOwnerHost, kStandbyHost}) {
+    cluster.network.set_link_delay(node_host, host, 200ms);
+  }
+  expect_no_takeover();
+}
+
 TEST_P(StandbyMonitorTest, ShortFaultsChangeNothing) {
   cluster.network.partition(kOwnerHost, TestCluster::get_node_host(0));
   cluster.run_for(3s);
