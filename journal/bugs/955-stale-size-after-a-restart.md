@@ -16,4 +16,4 @@ It raises the size of each grown file by a store, which needs no request. A file
 **Failed attempt.** Waiting for all reads without a limit made the whole node wait for the recovery of a second failed node that held one of those inodes. The wait now ends after 2 s without any progress.
 `RestartTest.OnlyACallThatRanInEachCrashedProcessGivesEagain` showed that. It also took the repeated INIT for the inherited call, and so killed processes that had not yet run it; it now waits for the second request.
 
-**Limits.** Beyond those 2 s, a file whose inode a failed node holds keeps its old size until that node's recovery. Only a request can lower a size, so `FIONREAD` can show a truncated file's old size until that update, among the first requests, has been served.
+**Open.** The kernel's copy of the owner still waits for the file's turn, so the new owner's `fchmod` can give EPERM: `FilesThatChangedTheirOwnerDuringARestartHaveItAtTheFirstCall` is an expected failure. No fix of that was tried. Beyond those 2 s, a file whose inode a failed node holds keeps its old size until that node's recovery. Only a request can lower a size, so `FIONREAD` can show a truncated file's old size until that update, among the first requests, has been served.

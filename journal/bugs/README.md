@@ -22,6 +22,7 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 - 748: [A listing blocks changes of its directory](748-listing-blocks-changes.md)
 - 761: [`snapshot create` failed on a fragmented image, and needs much free space (open in part)](761-snapshot-needs-time-and-space.md)
 - 886: [After a writer's crash, a stat of a very large directory stalls for more than 3 s](886-stat-scans-after-a-crash.md)
+- 955: [After a restart, the kernel had an old size while the node already served calls](955-stale-size-after-a-restart.md)
 - 975: [Writes from mappings of each other stall truncations](975-crossed-page-faults-stall-truncations.md)
 
 ## Fixed, refused or settled as a limit
@@ -404,7 +405,6 @@ Each open bug has a line in the [README](../../README.md#known-issues) and an ex
 | 952 | [Idle watches kept the lock servers busy](952-idle-watches-load-the-lock-servers.md) |
 | 953 | [On a full volume, every node took its own turn to find no space](953-nodes-take-turns-to-find-no-space.md) |
 | 954 | [Scans and renames of one directory took a turn for each node](954-scans-and-renames-alternate.md) |
-| 955 | [After a restart, the kernel had an old size while the node already served calls](955-stale-size-after-a-restart.md) |
 | 960 | [A mounted node that was refused hung without a report](960-refused-node-raises-no-alert.md) |
 | 961 | [A call could wait for good without a report](961-stalled-call-raises-no-alert.md) |
 | 962 | [An unreadable sector gave EIO without an alert](962-unreadable-sector-raises-no-alert.md) |

@@ -21,3 +21,24 @@ Recorded workloads of directory moves, races, a comparison with a local filesyst
 The tester's harness cut the comparison short in 9 of 24 runs. Two soaks with signals timed out, probably on a stale lock of Dovecot, which the harness did not restart.
 
 Not tested: NVMe, an exhausted `fs.aio-max-nr`, more than 8 time slices, the detection of a node's exit, fstab, and the power fence beside a copy.
+
+## Second testers
+
+They had about 25 minutes on the real system. Four of their finds were regressions of the new fixes, and none lost data but 963.
+
+| Part | Finds | Without a find |
+| --- | --- | --- |
+| Servers | 945, 946, the second halves of 926 and 982, and a node with a steady round trip of 0.35 s that never rejoined (481). Each was fixed, and its case repeated | 42 snapshots on XFS and btrfs under faults, 24 of them compared with a model; 7 restarts with delayed writes of the ownership; 14 full pools; 17 failovers and power losses; 4 runs of busy nodes |
+| Node | 963, whose cause was undone, and 955, which is open for a change of the owner | 5 recorded runs with about 300 faults; 13,000 writes of all kinds with 97 faults; 18 unmounts under load; 7,900 racing creates; 39 removals of large directories |
+
+No tester had time for a paused node across restarts of the servers (707), persistent reservations (943), `restore`, the alerts' fixes, 929 and 980, or the snapshot of a large fragmented image.
+
+They also read the changed tests. Four weakenings were repaired. These remain:
+
+- `SpaceTest.LastCloseStartsTheEvictionOfAnUnlinkedFile` needs only one counted close of four, and its volume is no longer full.
+- `cache_directory` no longer shows that one thread's lookups get cached.
+- `OwnerWithASlowFinalSyncIsNotFenced` delays an earlier sync than the final one.
+- `LinkFaultTest` expects 481 for links of up to 1 Mbit/s instead of 64 kbit/s, and for round trips from 900 ms.
+- The expected failures of 729 and 766 were replaced by arguments that no fix exists.
+
+Leads: flushes of 0.6 s or more on the whole array got the owner fenced as silent in 4 of 4 runs, perhaps because loop devices then block reads too. A start on a full pool still exits after a minute.

@@ -92,6 +92,33 @@ TEST_F(SizeUpdateRestartTest, FilesThatGrewDuringARestartHaveTheirSizeAtTheFirst
   }
 }
 
+TEST_F(SizeUpdateRestartTest, FilesThatChangedTheirOwnerDuringARestartHaveItAtTheFirstCall) {
+  constexpr size_t kIdleFileCount = 800;
+  constexpr size_t kIndexStep = 100;
+  constexpr uid_t kUserId = 1000;
+  start_cluster({.node_count = 2, .lock_server_count = 1});
+  std::vector<FileDescriptor> files(kIdleFileCount);
+  run_in_parallel(10, [&](size_t thread) {
+    for (size_t index = thread; index < files.size(); index += 10) {
+      files[index] = open_file(get_mount(0) / std::to_string(index), O_RDWR | O_CREAT);
+    }
+  });
+  pause_process("node-0");
+  for (size_t index = 0; index < files.size(); index += kIndexStep) {
+    ASSERT_EQ(chown((get_mount(1) / std::to_string(index)).c_str(), kUserId, kUserId), 0);
+  }
+  crash_node_process("node-0");
+  get_status(get_mount(0));
+  bool has_new_owners = true;
+  for (size_t index = 0; index < files.size(); index += kIndexStep) {
+    struct statx status{};
+    ASSERT_EQ(statx(files[index].get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID, &status),
+              0);
+    has_new_owners &= status.stx_uid == kUserId;
+  }
+  EXPECT_INTERMITTENT_BUG(955, has_new_owners);
+}
+
 TEST_F(SizeUpdateRestartTest, CallsAfterARestartQueueBehindFewUpdatesOfIdleFiles) {
   constexpr size_t kHolderCount = 10;
   constexpr size_t kFilesPerHolder = 400;
