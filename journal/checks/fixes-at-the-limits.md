@@ -42,3 +42,16 @@ They also read the changed tests. Four weakenings were repaired. These remain:
 - The expected failures of 729 and 766 were replaced by arguments that no fix exists.
 
 Leads: flushes of 0.6 s or more on the whole array got the owner fenced as silent in 4 of 4 runs, perhaps because loop devices then block reads too. A start on a full pool still exits after a minute.
+
+## Kills under the main job
+
+`bench/faults` with 64 bound nodes and 50,000 entries. 1c61dbca and 26352d00 ran alternately, three times each. Every delivery was verified: no run had an error or a mismatch, or fenced a healthy node.
+Each cell has the longest stalls, and then the times until p99 was normal, in seconds.
+
+| Fault | 1c61dbca | 26352d00 |
+| --- | --- | --- |
+| `node-kill`, at 20,000 a second | 2.12, 2.01, 2.08; 3.4, 3.0, 4.2 | 2.09, 1.97, 2.11; 3.2, 3.9, 7.9 |
+| `block-restart`, at 20,000 | 1.19, 1.12, 1.26; 6.4, 7.6, 7.2 | 0.98, 1.06, 0.73; 6.4, 6.2, 3.9 |
+| `block-node-failover` on a raw device, at 10,000 | 4.12, 4.24, 4.04; 10.2, over 11.4, 8.7 | **3.01**, 2.92, 2.93; 9.0, 8.7, 6.9 |
+
+The failover with a dead node is at the bound of 3 s, and the backlog still misses its 5 s. `block-failover` also passed each time, but its figures were not kept.
