@@ -41,7 +41,7 @@ The sanitizers' builds and clang-tidy used to run at idle priority beside the te
 On a host that withheld up to 60% of the CPU time, three complete runs in a row failed, each in other tests with leases or timeouts.
 A hypervisor does not know a guest's priorities, and the compilers' output shares the disk with the tests' images. Which of the two mattered was not measured.
 Everything that compiles now precedes those tests. The first such run had no failure that depended on time, but took 36 minutes, of which 21 were the first phase, at first beside other builds.
-That misses the aim of 20. clang-tidy now comes last in that phase, since no tests follow it.
+That misses the aim of 20. clang-tidy now comes last in that phase, since no tests follow it. The next run passed in 31 minutes, with the release build mostly from ccache.
 
 The same runs showed four faults of the tests themselves:
 
